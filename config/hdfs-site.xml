@@ -35,6 +35,9 @@
   <!-- The copies that replace a lost machine's replicas survive a power loss too. -->
   <property name="dfs.datanode.synconclose" value="true"/>
 
+  <!-- The NameNode does not sync a new image, so a restart replays the edit log and saves none. -->
+  <property name="dfs.namenode.checkpoint.period" value="3650d"/>
+  <property name="dfs.namenode.checkpoint.txns" value="1000000000000"/>
   <!-- The same timeouts as the client, so that it learns which DataNode of a pipeline is silent. -->
   <property name="dfs.client.socket-timeout" value="3000"/>
   <property name="dfs.datanode.socket.write.timeout" value="10000"/>

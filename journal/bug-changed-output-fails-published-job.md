@@ -4,4 +4,4 @@
 - **Cause.** Only the other files' versions identified the output.
 - **Fix.** The publication records the mtime of the staged `_SUCCESS`, and on HDFS its inode. A rename keeps both.
 - **Tests.** `OutputOwnershipTest.recognizesOwnSuccessFileByModificationTime`; `coordinators/changed_output_fails_published_job.py`.
-- **Cost and limits.** Two more status requests per job, and a field in the Raft log. On S3, where an empty object has no identity, or if `_SUCCESS` is touched too, the job still fails: the output may be another job's.
+- **Cost and limits.** Two more status requests per job, and a field in the Raft log. If `_SUCCESS` is touched too, the job still fails: the output may be another job's.

@@ -4,4 +4,4 @@
 - **Cause.** An outage ended the wait for a submission's mark. A replaced owner could change storage until its next poll. Containers share the boot id.
 - **Fix.** The HTTP API confirms a submission only once its mark is written. Each change by a coordinator needs a lease of 3 s on its lock, or else a new poll; a mark needs it afterwards too. The lock's name has the network namespace.
 - **Tests.** `MemberLockTest`, `DamagedDiskTest.reportsUnmarkedSubmissionUntilOutageEnds`, `HttpApiTest.confirmsSubmissionOnlyOnceItIsMarked`; `coordinators/copy_loses_accepted_job.py`.
-- **Cost and limits.** While the cluster's storage is down, submissions get 503, and claims and publications on other storage wait. A new container waits 5 s. A current copy still replaces a paused original, which cannot be told from a dead one. A request that had passed its check before the pause can still run, and the lease does not count a machine's suspension. A cancellation is still confirmed without its mark in an outage.
+- **Cost and limits.** While the cluster's storage is down, submissions get 503, and claims and publications on other storage wait. A new container waits 5 s. A current copy still replaces a paused original, which cannot be told from a dead one. A request that had passed its check before the pause can still run, and the lease does not count a machine's suspension.

@@ -5,4 +5,4 @@
 - **Fix.** Absent storage and refusals pause a publication. One whose own `_SUCCESS` has left the staging directory does not look for the other files again.
 - **Rejected.** By reasoning: deleting `_SUCCESS` on a failure. A deposed leader's delayed deletion could hit a completed output.
 - **Tests.** `StorageAccessTest.unmountedStoragePausesJob` and `refusalOfClaimedOutputPausesJob`, `OutputOwnershipTest.completesIfConsumerTookFilesBeforeLeaderChange`; `coordinators/failed_job_has_success_marker.py`.
-- **Cost and limits.** For a deleted claim, see [its own entry](bug-claim-deleted-after-success-marker.md). On S3, where staged files remain, a job still fails beside its `_SUCCESS` if a published file is deleted between that move and a leader change.
+- **Cost and limits.** For a deleted claim, see [its own entry](bug-claim-deleted-after-success-marker.md). For S3, see [another](bug-s3-failed-job-has-success-marker.md).

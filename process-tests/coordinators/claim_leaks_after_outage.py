@@ -39,7 +39,9 @@ def check_cleanup(directory):
             "cannot remount the share",
         )
         for job_id in job_ids:
-            cluster.call_leader("POST", f"jobs/{job_id}/cancel")
+            # The outage keeps the cancellation from being confirmed, but not from taking effect.
+            cluster.send_request("c0", "POST", f"jobs/{job_id}/cancel", timeout_seconds=45)
+            require_setup(cluster.get_job(job_id)["state"] == "CANCELLED", f"{job_id} was not cancelled")
         run_command("mount", "-o", "remount,bind,rw", share.path)
 
         def list_leftovers():

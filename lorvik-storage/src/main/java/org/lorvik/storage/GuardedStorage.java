@@ -148,6 +148,11 @@ public final class GuardedStorage implements ReplicatedStorage {
   }
 
   @Override
+  public String readIdentity(String location) throws IOException {
+    return callRead(location, () -> storage.readIdentity(location), String::isEmpty);
+  }
+
+  @Override
   public Optional<String> findChecksum(String location) throws IOException {
     return storage.findChecksum(location);
   }

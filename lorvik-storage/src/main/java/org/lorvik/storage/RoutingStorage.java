@@ -78,6 +78,11 @@ public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
   }
 
   @Override
+  public String readIdentity(String location) throws IOException {
+    return getBackend(location).readIdentity(location);
+  }
+
+  @Override
   public Optional<String> findChecksum(String location) throws IOException {
     return getBackend(location).findChecksum(location);
   }

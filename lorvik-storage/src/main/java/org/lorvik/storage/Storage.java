@@ -133,6 +133,14 @@ public interface Storage {
     return 1;
   }
 
+  /**
+   * Returns text that a prepared move keeps and that differs between files with equal content, or
+   * "" if the file is missing or the backend has none.
+   */
+  default String readIdentity(String location) throws IOException {
+    return getStatus(location).map(FileStatus::getIdentity).orElse("");
+  }
+
   /** Returns a checksum of a file's content, if the backend can supply one without a download. */
   default Optional<String> findChecksum(String location) throws IOException {
     return Optional.empty();

@@ -76,8 +76,10 @@ public abstract class StorageContract {
         .isInstanceOf(NoSuchFileException.class);
     List<PreparedMove> moves = storage.prepareMoves(fence, directory, List.of("file"));
     assertThat(storage.getStatus(file)).isEmpty();
+    String identity = storage.readIdentity(fence + "/file");
     storage.completeMoves(fence, directory, moves);
     storage.completeMoves(fence, directory, moves);
+    assertThat(storage.readIdentity(file)).isEqualTo(identity);
     assertThat(storage.readFile(file)).isEqualTo(createContent(size));
 
     storage.deleteRecursively(directory);

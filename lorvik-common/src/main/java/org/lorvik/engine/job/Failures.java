@@ -69,7 +69,9 @@ public final class Failures {
       case CancellationException _ -> createFailure(Failure.Kind.JOB_FAILED, "the job has ended");
       default -> {
         LOGGER.error("unexpected failure", throwable);
-        yield createFailure(Failure.Kind.JOB_FAILED, "internal error: " + throwable);
+        yield createFailure(Failure.Kind.JOB_FAILED, "internal error: " + throwable).toBuilder()
+            .setIsUnexpected(true)
+            .build();
       }
     };
   }

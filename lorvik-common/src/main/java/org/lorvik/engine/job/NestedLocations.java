@@ -47,6 +47,15 @@ public final class NestedLocations {
     return owner.map(description -> formatConflict(location, "is inside " + description));
   }
 
+  /** Returns whether {@code location} is a file, a stored graph or a completed output. */
+  public static boolean excludesOutputs(Storage storage, String location) throws IOException {
+    Optional<FileStatus> status = storage.getStatus(location);
+    return status.isPresent()
+        && (!status.get().isDirectory()
+            || hasFile(storage, location, JobLocations.GRAPH_MANIFEST_NAME)
+            || hasFile(storage, location, JobLocations.SUCCESS_NAME));
+  }
+
   private static Optional<String> findAncestorOwner(Storage storage, String output)
       throws IOException {
     for (int end = output.lastIndexOf('/');

@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Storage;
+import org.lorvik.storage.StorageExceptions;
 
 /**
  * A job's exclusive use of its output location. See journal/output-ownership.md.
@@ -71,10 +72,17 @@ public record OutputClaim(
 
   private void deleteDirectories(Predicate<String> isSelectedName) throws IOException {
     deleteStagingDirectories(storage, output, isSelectedName);
-    if (!input.isEmpty() && isDirectory(storage, input)) {
-      String layouts = JobLocations.getLayoutDirectory(input);
-      if (deleteStagingDirectories(storage, layouts, isSelectedName)) {
-        storage.deleteEmptyDirectory(layouts);
+    try {
+      if (!input.isEmpty() && isDirectory(storage, input)) {
+        String layouts = JobLocations.getLayoutDirectory(input);
+        if (deleteStagingDirectories(storage, layouts, isSelectedName)) {
+          storage.deleteEmptyDirectory(layouts);
+        }
+      }
+    } catch (IOException exception) {
+      // The job has staged nothing in the layouts of another user.
+      if (!StorageExceptions.isAccessDenied(exception)) {
+        throw exception;
       }
     }
   }

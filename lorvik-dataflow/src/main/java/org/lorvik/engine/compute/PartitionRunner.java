@@ -140,6 +140,9 @@ public final class PartitionRunner implements AutoCloseable {
     if (throwable instanceof JobFailedException
         || throwable instanceof PartitionTopology.EdgeLoadException) {
       throw (RuntimeException) throwable;
+    } else if (throwable instanceof InternalError error) {
+      // The JVM reports a disk error in the mapped spill file this way.
+      throw error;
     } else if (throwable != null) {
       throw ProgramClass.describeFailure(
           callDescription.get() + " in superstep " + superstep, throwable);

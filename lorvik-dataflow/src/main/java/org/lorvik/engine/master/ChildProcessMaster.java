@@ -131,14 +131,22 @@ public final class ChildProcessMaster implements JobMaster {
       process = new ProcessBuilder(command).redirectError(Redirect.INHERIT).start();
       sendRequest(/* request= */ null, /* limitSeconds= */ 0);
     } catch (IOException exception) {
-      killProcess();
-      process = null;
-      // A fault of the leader's host, which the caller retries.
-      throw new UncheckedIOException(
-          new IOException(
-              "the leader cannot start the master process: " + exception.getMessage(), exception));
+      throw abandonStart(exception);
     }
-    return sendRequest(loadRequest, ProgramClass.MAX_CONSTRUCTOR_SECONDS);
+    MasterReply reply = sendRequest(loadRequest, ProgramClass.MAX_CONSTRUCTOR_SECONDS);
+    if (reply.hasHostError()) {
+      throw abandonStart(new IOException(reply.getHostError()));
+    }
+    return reply;
+  }
+
+  /** Returns the exception for a fault of the leader's host, which the caller retries. */
+  private UncheckedIOException abandonStart(IOException cause) {
+    killProcess();
+    process = null;
+    return new UncheckedIOException(
+        new IOException(
+            "the leader cannot start the master process: " + cause.getMessage(), cause));
   }
 
   /** Without a request, this only waits for a reply. */

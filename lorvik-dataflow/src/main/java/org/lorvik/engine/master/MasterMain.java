@@ -5,7 +5,6 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -74,13 +73,20 @@ public final class MasterMain {
     finishCall(MasterReply.newBuilder().setRequirements(GraphRequirements.getDefaultInstance()));
     LoadRequest load = LoadRequest.parseDelimitedFrom(input);
     try {
+      JarClassLoader loader;
+      try {
+        loader = openJar(load);
+      } catch (IOException exception) {
+        finishCall(MasterReply.newBuilder().setHostError(String.valueOf(exception.getMessage())));
+        return;
+      }
       startCall(
           ProgramClass.describeConstructor(load.getProgram()),
           ProgramClass.MAX_CONSTRUCTOR_SECONDS);
       GraphRequirements.Builder requirements = GraphRequirements.newBuilder();
       ProgramClass.Instance instance =
           InstanceHeap.createMeasuredInstance(
-              ProgramClass.load(load.getProgram(), openJar(load)), requirements::setProgramHeap);
+              ProgramClass.load(load.getProgram(), loader), requirements::setProgramHeap);
       finishCall(
           MasterReply.newBuilder()
               .setRequirements(
@@ -104,14 +110,10 @@ public final class MasterMain {
     }
   }
 
-  private static JarClassLoader openJar(LoadRequest load) {
+  private static JarClassLoader openJar(LoadRequest load) throws IOException {
     String directory =
         System.getProperty(JAR_DIRECTORY_PROPERTY, System.getProperty("java.io.tmpdir"));
-    try {
-      return new JarClassLoader(load.getJar().newInput(), Path.of(directory));
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
+    return new JarClassLoader(load.getJar().newInput(), Path.of(directory));
   }
 
   private void startCall(String activity, int limitSeconds) {

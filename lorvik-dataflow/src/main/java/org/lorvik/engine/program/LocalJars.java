@@ -19,6 +19,16 @@ import org.lorvik.engine.job.JobFailedException;
 public final class LocalJars {
   private static final String FILE_PREFIX = "lorvik-jar-copy-";
   private static final String FILE_SUFFIX = ".tmp";
+  private static final int BUFFER_SIZE = 64 << 10;
+
+  /** A failure of the local disk, as opposed to the jar's storage. */
+  static final class CopyException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    CopyException(Path directory, IOException cause) {
+      super("cannot copy the jar to " + directory + ": " + cause, cause);
+    }
+  }
 
   private LocalJars() {}
 
@@ -35,9 +45,7 @@ public final class LocalJars {
   static JarFile openCopy(InputStream content, Path directory) throws IOException {
     Path path = createTemporaryFile(directory);
     try {
-      try (OutputStream output = Files.newOutputStream(path)) {
-        content.transferTo(output);
-      }
+      writeCopy(content, path, directory);
       verifyEntries(path);
       return new JarFile(path.toFile(), /* verify= */ false, ZipFile.OPEN_READ, Runtime.version());
     } catch (ZipException exception) {
@@ -52,7 +60,22 @@ public final class LocalJars {
       return Files.createTempFile(Files.createDirectories(directory), FILE_PREFIX, FILE_SUFFIX);
     } catch (IOException exception) {
       // Unwrapped, it would be reported as a missing or forbidden file of the job.
-      throw new IOException("cannot copy the jar to " + directory + ": " + exception, exception);
+      throw new CopyException(directory, exception);
+    }
+  }
+
+  private static void writeCopy(InputStream content, Path path, Path directory) throws IOException {
+    boolean isReading = false;
+    try (OutputStream output = Files.newOutputStream(path)) {
+      for (int byteCount = BUFFER_SIZE; byteCount == BUFFER_SIZE; ) {
+        isReading = true;
+        byte[] bytes = content.readNBytes(BUFFER_SIZE);
+        isReading = false;
+        output.write(bytes);
+        byteCount = bytes.length;
+      }
+    } catch (IOException exception) {
+      throw isReading ? exception : new CopyException(directory, exception);
     }
   }
 

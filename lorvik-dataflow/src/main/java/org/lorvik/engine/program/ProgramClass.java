@@ -13,7 +13,9 @@ import java.util.function.BooleanSupplier;
 import org.lorvik.api.Parameters;
 import org.lorvik.api.Schema;
 import org.lorvik.api.VertexProgram;
+import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.ProgramSpec;
 import org.lorvik.storage.Storage;
 
@@ -50,6 +52,9 @@ public final class ProgramClass {
     }
     try (InputStream jar = storage.openStream(spec.getJarLocation(), 0)) {
       return load(spec, new JarClassLoader(jar, jarDirectory));
+    } catch (LocalJars.CopyException exception) {
+      throw Failures.reclassifyFailure(
+          Failures.classifyFailure(exception), Failure.Kind.WORKER_FAULT);
     }
   }
 

@@ -139,6 +139,20 @@ final class ChildProcessMasterTest {
   }
 
   @Test
+  void reportsFailedCopyOfJarAsRetriableError() throws IOException {
+    Path jarDirectory = Files.createFile(directory.resolve("copies"));
+    try (JobMaster master = createMaster(MasterMain.JAR_DIRECTORY_PROPERTY + "=" + jarDirectory)) {
+      assertThatThrownBy(master::loadProgram)
+          .isInstanceOf(UncheckedIOException.class)
+          .hasMessageContaining("cannot copy the jar to " + jarDirectory);
+
+      Files.delete(jarDirectory);
+      master.loadProgram();
+      assertThat(buildRecord(master).getSummaryMap()).containsKey("pid");
+    }
+  }
+
+  @Test
   void restartsKilledProcess() throws Exception {
     try (JobMaster master = createMaster("master=none")) {
       master.loadProgram();

@@ -1,15 +1,22 @@
 package org.lorvik.engine.preparation;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.graph.StringDictionary;
+import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.JobLocations;
+import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GraphDescriptor;
@@ -24,6 +31,7 @@ import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.StagePlan;
 import org.lorvik.storage.Durability;
 import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.Storage;
 import org.lorvik.storage.StorageOutput;
 
 /** Checks a graph against a program's requirements, and plans the next missing layout. */
@@ -31,6 +39,8 @@ final class LayoutPlanner {
   private final TaskContext context;
   private final GraphDescriptor.Builder descriptor;
   private final StoredGraph graph;
+  // Such a layout is another user's, so this job builds its own and replaces nothing.
+  private boolean hasUnreadableLayout;
 
   private LayoutPlanner(TaskContext context, GraphDescriptor descriptor) throws IOException {
     this.context = context;
@@ -128,18 +138,49 @@ final class LayoutPlanner {
     if (hasManifest(name)) {
       return true;
     }
-    ManifestReference reference = Manifests.createSharedReference(name, getSharedDirectory());
-    if (!isStoredInput() || context.storage().getStatus(reference.getLocation()).isEmpty()) {
-      return false;
+    GraphManifest manifest = null;
+    try {
+      manifest = isStoredInput() ? findSharedManifest(name) : null;
+    } catch (IOException exception) {
+      if (!Failures.isRefusal(Failures.classifyFailure(exception))) {
+        throw exception;
+      }
+      hasUnreadableLayout = true;
     }
-    GraphManifest manifest = StoredGraph.readManifest(context.storage(), reference.getLocation());
-    if (manifest.getGraphIdentity() != descriptor.getGraphIdentity()
-        || !manifest.getName().equals(name)
-        || !hasDataFiles(manifest)) {
+    if (manifest == null) {
       return false;
     }
     descriptor.addManifests(Manifests.pinLayout(context, manifest, getSharedDirectory()));
     return true;
+  }
+
+  private @Nullable GraphManifest findSharedManifest(String name) throws IOException {
+    String location = Manifests.createSharedReference(name, getSharedDirectory()).getLocation();
+    if (context.storage().getStatus(location).isEmpty()) {
+      return null;
+    }
+    GraphManifest manifest = StoredGraph.readManifest(context.storage(), location);
+    if (manifest.getGraphIdentity() != descriptor.getGraphIdentity()
+        || !manifest.getName().equals(name)
+        || !hasDataFiles(manifest)) {
+      return null;
+    }
+    checkReadable(StoredGraph.listFileNames(manifest));
+    return manifest;
+  }
+
+  private void checkReadable(List<String> fileNames) throws IOException {
+    Storage storage = context.storage();
+    String directory = getSharedDirectory();
+    try (var executor = ParallelExecutor.create(storage.getRequestConcurrency(directory))) {
+      executor.runLoop(
+          fileNames.size(),
+          (_, index) ->
+              storage.readFully(
+                  directory + "/" + fileNames.get(index), 0, MemorySegment.ofArray(new byte[1])));
+    } catch (UncheckedIOException exception) {
+      throw Objects.requireNonNull(exception.getCause());
+    }
   }
 
   /** A late publication can leave a manifest whose files were deleted with an identical graph. */
@@ -154,7 +195,7 @@ final class LayoutPlanner {
       throws IOException {
     PreparedGraphs.checkMinimumMemory(context, graph, /* minGhostCount= */ 0);
     ManifestReference destination =
-        isStoredInput() && isSharedDirectoryWritable()
+        isStoredInput() && !hasUnreadableLayout && isSharedDirectoryWritable()
             ? Manifests.createSharedReference(name, getSharedDirectory()).toBuilder()
                 .setDataDirectory(getStagingDirectory())
                 .build()

@@ -8,10 +8,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.PreparedGraph;
+import org.lorvik.storage.PermanentStorageException;
 
 /** A job reads one graph and one layout, whatever other jobs publish meanwhile. */
 class PinnedGraphTest {
@@ -63,6 +66,33 @@ class PinnedGraphTest {
     cluster.files.writeFile(LAYOUT_LOCATION, staleManifest);
 
     assertThat(cluster.readSections(cluster.prepareGraph(input, REQUIREMENTS))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "getStatus, .*",
+    "readFile|openStream|readFully, .*\\.manifest",
+    "readFully, .*(?<!manifest)"
+  })
+  void buildsOwnLayoutIfStoredOneIsUnreadable(String methodPattern, String namePattern)
+      throws IOException {
+    InputSpec input = importGraph(EDGES);
+    Map<String, ByteString> expected =
+        cluster.readSections(cluster.prepareGraph(input, REQUIREMENTS));
+    List<String> sharedFiles = cluster.listFiles("mem:/graph/layouts/");
+    cluster.interceptRequests(
+        (method, location) -> {
+          if (method.matches(methodPattern)
+              && location.matches("mem:/graph/layouts/" + namePattern)) {
+            throw new PermanentStorageException("permission denied");
+          }
+        });
+
+    PreparedGraph graph = cluster.prepareGraph(input, REQUIREMENTS);
+
+    assertThat(cluster.readSections(graph)).isEqualTo(expected);
+    assertThat(graph.getGraphDescriptor().toStringUtf8()).doesNotContain("mem:/graph/layouts");
+    assertThat(cluster.listFiles("mem:/graph/layouts/")).isEqualTo(sharedFiles);
   }
 
   @Test

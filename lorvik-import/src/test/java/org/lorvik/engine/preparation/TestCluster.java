@@ -76,12 +76,23 @@ final class TestCluster implements StageRunner {
 
   /** Makes the storage ask for concurrent requests, as S3 and HDFS do. */
   void useRemoteStorage() {
+    interceptRequests((_, _) -> {});
+  }
+
+  /** Runs before each request to the storage. */
+  interface RequestListener {
+    void checkRequest(String methodName, String location) throws IOException;
+  }
+
+  /** Like {@link #useRemoteStorage}, with a listener that may fail requests. */
+  void interceptRequests(RequestListener listener) {
     storage =
         (Storage)
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {Storage.class},
                 (_, method, arguments) -> {
+                  listener.checkRequest(method.getName(), String.valueOf(arguments[0]));
                   try {
                     return method.getName().equals("getRequestConcurrency")
                         ? 3

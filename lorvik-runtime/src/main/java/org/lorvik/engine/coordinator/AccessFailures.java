@@ -46,6 +46,7 @@ final class AccessFailures {
   private final ActiveJob job;
   private final LeaderContext context;
   private final Membership membership;
+  private final UnexpectedFailures unexpectedFailures;
   private final Map<String, Long> firstRejectionMillisByLocation = new HashMap<>();
   private final Map<Long, Series> seriesByIncarnation = new HashMap<>();
   private final Map<String, Fault> faultsByWorkerId = new HashMap<>();
@@ -59,6 +60,7 @@ final class AccessFailures {
     this.job = job;
     this.context = context;
     this.membership = membership;
+    this.unexpectedFailures = new UnexpectedFailures(job, membership);
   }
 
   /**
@@ -95,12 +97,16 @@ final class AccessFailures {
   }
 
   /**
-   * Runs {@code onConfirmed} if {@code failure} is no access error, if the leader has it too, or if
-   * no worker can start the job. Otherwise runs {@code onRefuted} with the reason for a pause, or
-   * with "" once {@code worker} is evicted, and the caller repeats the work.
+   * Runs {@code onConfirmed} if {@code failure} is the job's own, if another process has it too, or
+   * if no worker can start the job. Otherwise runs {@code onRefuted} with the reason for a pause,
+   * or with "" once {@code worker} is evicted, and the caller repeats the work.
    */
   void confirmFailure(
       WorkerInfo worker, Failure failure, Runnable onConfirmed, Consumer<String> onRefuted) {
+    if (failure.getIsUnexpected() && unexpectedFailures.evictSuspect(worker, failure)) {
+      onRefuted.accept("");
+      return;
+    }
     if (failure.getLocationsCount() == 0) {
       onConfirmed.run();
       return;

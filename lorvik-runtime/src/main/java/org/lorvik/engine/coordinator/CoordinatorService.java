@@ -29,9 +29,10 @@ public interface CoordinatorService {
   Optional<String> findCommitFailure();
 
   /**
-   * Returns why the high-water mark in storage lacks a submission that this leader has applied.
+   * Returns why the high-water mark in storage lacks a submission or cancellation that this leader
+   * has applied.
    *
-   * @param acceptsAnyMarkOfTerm whether only the submissions of earlier leaders count
+   * @param acceptsAnyMarkOfTerm whether only the requests to earlier leaders count
    */
   Optional<String> findMarkFailure(boolean acceptsAnyMarkOfTerm);
 

@@ -5,7 +5,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.lorvik.engine.job.NestedLocations;
 import org.lorvik.engine.job.ResolvedLocations;
 import org.lorvik.engine.proto.JobData;
 import org.lorvik.engine.proto.JobSpec;
@@ -69,12 +72,19 @@ final class JobDependencies {
   static Set<Integer> findIndependentIndexes(Storage storage, List<JobData> queue) {
     Set<Integer> indexes = new HashSet<>();
     List<ResolvedLocations> earlierJobs = new ArrayList<>();
+    boolean hasUnknownOutput = false;
     try {
       for (JobData data : queue) {
-        ResolvedLocations job = resolveJob(storage, data);
-        if (earlierJobs.stream().noneMatch(job::conflictsWithJob)) {
+        Optional<String> output = resolveOutput(storage, data);
+        ResolvedLocations job =
+            resolveJob(storage, data, output.orElse(data.getSpec().getOutputLocation()));
+        if (output.isPresent()
+            && earlierJobs.stream().noneMatch(job::conflictsWithJob)
+            && (!hasUnknownOutput || hasOnlyFinalInputs(storage, job))) {
           indexes.add(earlierJobs.size());
         }
+        // A link on its absent share may lead anywhere.
+        hasUnknownOutput |= output.isEmpty();
         earlierJobs.add(job);
       }
     } catch (IOException exception) {
@@ -84,16 +94,29 @@ final class JobDependencies {
     return indexes;
   }
 
-  private static ResolvedLocations resolveJob(Storage storage, JobData job) throws IOException {
-    JobSpec spec = job.getSpec();
-    String output = job.getClaim().getResolvedLocation();
-    try {
-      output = storage.resolveLocation(spec.getOutputLocation());
-    } catch (AbsentStorageException exception) {
-      if (output.isEmpty()) {
-        throw exception;
+  private static boolean hasOnlyFinalInputs(Storage storage, ResolvedLocations job)
+      throws IOException {
+    for (String location : job.inputs().keySet()) {
+      if (!NestedLocations.excludesOutputs(storage, location)) {
+        return false;
       }
     }
+    return true;
+  }
+
+  private static Optional<String> resolveOutput(Storage storage, JobData job) throws IOException {
+    try {
+      return Optional.of(storage.resolveLocation(job.getSpec().getOutputLocation()));
+    } catch (AbsentStorageException _) {
+      return Stream.of(job.getClaim().getResolvedLocation(), job.getResolvedOutput())
+          .filter(location -> !location.isEmpty())
+          .findFirst();
+    }
+  }
+
+  private static ResolvedLocations resolveJob(Storage storage, JobData job, String output)
+      throws IOException {
+    JobSpec spec = job.getSpec();
     Map<String, ResolvedInput> inputs = Map.of();
     try {
       inputs = ResolvedLocations.resolveInputs(storage, ResolvedLocations.listInputs(spec));

@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
@@ -91,9 +90,10 @@ final class JobFinisher {
 
   private JobOutcome summarizeOutcome() {
     JobOutcome.Builder outcome = job.getData().getOutcome().toBuilder();
-    Map<String, String> summary = new TreeMap<>(job.getData().getSummaryMap());
-    summary.putAll(outcome.getOutput().getSummaryMap());
-    outcome.getOutputBuilder().clearDirectories().putAllSummary(summary);
+    outcome
+        .getOutputBuilder()
+        .clearDirectories()
+        .putAllSummary(job.getReplicated().mergeSummaries());
     return outcome.build();
   }
 

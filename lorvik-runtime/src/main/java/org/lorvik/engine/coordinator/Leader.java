@@ -2,9 +2,11 @@ package org.lorvik.engine.coordinator;
 
 import java.util.List;
 import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.JobOutcome;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.OutputManifest;
+import org.lorvik.engine.proto.StateChanged;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.CoordinatorNetwork;
@@ -82,6 +84,15 @@ final class Leader {
   void cancelJob(ReplicatedJob job, Runnable onDecided) {
     JobDriver driver = jobs.findDriver(job);
     ActiveJob handle = driver != null ? driver.getJob() : new ActiveJob(context, job);
+    StateChanged state =
+        job.hasEnded() ? job.getData().getState() : job.getData().getOutcome().getFinalState();
+    if (state.getState() == JobState.CANCELLED) {
+      // This changes no state, but its mark covers a cancellation by an earlier leader.
+      handle.proposeCommand(
+          Command.newBuilder().setDecideOutcome(JobOutcome.newBuilder().setFinalState(state)),
+          () -> awaitCancellation(job, onDecided));
+      return;
+    }
     handle.decideOutcome(
         JobState.CANCELLED, "cancelled by a client", OutputManifest.getDefaultInstance());
     awaitCancellation(job, onDecided);

@@ -22,6 +22,9 @@ import org.lorvik.storage.Storage;
  * followed by {@code onChange}, and none runs once the leadership has ended.
  */
 final class LeaderContext {
+  // About 30 s, in which a shortage of threads or native memory on this host can end.
+  private static final int MAX_UNEXPECTED_FAILURE_COUNT = 22;
+
   private final CoordinatorConfig config;
   private final Scheduler scheduler;
   private final CoordinatorNetwork network;
@@ -49,6 +52,12 @@ final class LeaderContext {
     this.term = term;
     this.startWallClockMillis = scheduler.getWallClockMillis();
     this.onChange = onChange;
+  }
+
+  /** The leader's work is idempotent, so it is repeated after an unknown exception too. */
+  static boolean shouldRetry(Failure failure, int attemptCount) {
+    return Failures.shouldRetry(failure, attemptCount)
+        || (failure.getIsUnexpected() && attemptCount < MAX_UNEXPECTED_FAILURE_COUNT);
   }
 
   void endLeadership() {
@@ -153,7 +162,7 @@ final class LeaderContext {
   }
 
   /**
-   * Runs storage work in the background and retries it as {@link Failures#shouldRetry} says.
+   * Runs storage work in the background and retries it as {@link #shouldRetry} says.
    *
    * @param onFailure told of each failure and of whether a retry would follow. It returns whether
    *     to go on.
@@ -185,7 +194,7 @@ final class LeaderContext {
     Consumer<Throwable> retry =
         throwable -> {
           Failure failure = Failures.classifyFailure(throwable);
-          boolean shouldRetry = Failures.shouldRetry(failure, attemptCount);
+          boolean shouldRetry = shouldRetry(failure, attemptCount);
           if (onFailure.test(failure, shouldRetry) && shouldRetry) {
             scheduleCallback(
                 Failures.getRetryDelayMillis(attemptCount),

@@ -24,6 +24,8 @@ final class MountRecorder {
   // Only the first job's links are being resolved, so a hung mount keeps at most one thread.
   private final Queue<JobDataOrBuilder> unresolvedJobs = new ArrayDeque<>();
 
+  private record Resolution(List<String> mountPoints, String output) {}
+
   MountRecorder(LeaderContext context, ClusterState cluster) {
     this.context = context;
     this.cluster = cluster;
@@ -69,23 +71,40 @@ final class MountRecorder {
     JobSpec spec = unresolvedJobs.element().getSpec();
     context.submitWork(
         Scheduler.ExecutorKind.CONCURRENT,
-        () -> listMountPoints(resolveLocations(spec)),
+        () -> new Resolution(listMountPoints(resolveLocations(spec)), resolveOutputOnShare(spec)),
         this::finishFirstJob,
-        _ -> finishFirstJob(List.of()));
+        _ -> finishFirstJob(new Resolution(List.of(), "")));
   }
 
-  private void finishFirstJob(List<String> mountPoints) {
+  private void finishFirstJob(Resolution resolution) {
     JobDataOrBuilder job = unresolvedJobs.remove();
-    if (!job.getMountPointsList().containsAll(mountPoints)) {
+    List<String> mountPoints = resolution.mountPoints();
+    String output = resolution.output().isEmpty() ? job.getResolvedOutput() : resolution.output();
+    if (!job.getMountPointsList().containsAll(mountPoints)
+        || !output.equals(job.getResolvedOutput())) {
       context.proposeCommand(
           Command.newBuilder()
               .setJobId(job.getId())
               .setAddMountPoints(true)
+              .setResolvedOutput(output)
               .addAllMountPoints(mountPoints),
           () -> {});
     }
     if (!unresolvedJobs.isEmpty()) {
       resolveFirstJob();
+    }
+  }
+
+  /** Returns "" unless the output is below a mount point that is mounted. */
+  private String resolveOutputOnShare(JobSpec spec) throws IOException {
+    String output = spec.getOutputLocation();
+    try {
+      return output.startsWith("file:")
+              && !storage.listMountPoints(storage.followLinks(output)).isEmpty()
+          ? storage.resolveLocation(output)
+          : "";
+    } catch (AbsentStorageException _) {
+      return "";
     }
   }
 

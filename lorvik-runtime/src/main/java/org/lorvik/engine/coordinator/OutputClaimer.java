@@ -176,7 +176,8 @@ final class OutputClaimer {
 
   private void handleFailure(Failure failure) {
     updateAbsenceReason(failure);
-    if (!Failures.shouldRetry(failure, ++failureCount) || accessFailures.isUnusableInput(failure)) {
+    if (!LeaderContext.shouldRetry(failure, ++failureCount)
+        || accessFailures.isUnusableInput(failure)) {
       failJob(failure.getMessage());
     } else if (needsClaim()) {
       job.proposeState(JobState.PAUSED, "storage is unavailable: " + failure.getMessage());

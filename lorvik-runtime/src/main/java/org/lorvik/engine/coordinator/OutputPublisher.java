@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.lorvik.engine.coordinator.ResumableFileAction.DirectoryAction;
 import org.lorvik.engine.job.JobLocations;
@@ -20,7 +21,6 @@ import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.PreparedPublication;
 import org.lorvik.engine.proto.StagedDirectory;
 import org.lorvik.engine.proto.StateChanged;
-import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.PreparedMove;
 import org.lorvik.storage.Storage;
 
@@ -67,23 +67,25 @@ final class OutputPublisher {
   }
 
   static void failPublication(ActiveJob job, String cause) {
-    StateChanged.Builder result =
-        StateChanged.newBuilder().setState(JobState.FAILED).setReason(FAILURE_PREFIX + cause);
-    job.proposeCommand(Command.newBuilder().setEndPublication(result), () -> {});
+    job.proposeCommand(Command.newBuilder().setEndPublication(createFailedState(cause)), () -> {});
+  }
+
+  private static StateChanged createFailedState(String cause) {
+    return StateChanged.newBuilder()
+        .setState(JobState.FAILED)
+        .setReason(FAILURE_PREFIX + cause)
+        .build();
   }
 
   /** Continues after the last committed step, until the job has a publication result. */
   void publishOutput() {
     if (!job.getData().hasPublication()) {
-      runStep(
-          () -> Command.newBuilder().setPreparePublication(prepareMoves()), this::publishOutput);
+      runStep(() -> Command.newBuilder().setPreparePublication(prepareMoves()));
       return;
     }
     PreparedPublication publication = job.getData().getPublication();
     if (publication.getMovedFilesDigest().isEmpty()) {
-      runStep(
-          () -> Command.newBuilder().setConfirmMoves(confirmMoves(publication)),
-          this::publishOutput);
+      runStep(() -> Command.newBuilder().setConfirmMoves(confirmMoves(publication)));
       return;
     }
     StateChanged finalState = job.getData().getOutcome().getFinalState();
@@ -92,21 +94,43 @@ final class OutputPublisher {
           moveSuccessFile(publication);
           return Command.newBuilder().setEndPublication(finalState);
         },
-        () -> {});
+        () -> {},
+        cause -> abandonPublication(publication, cause));
   }
 
-  private void runStep(Callable<Command.Builder> step, Runnable onCommitted) {
+  private void runStep(Callable<Command.Builder> step) {
+    runStep(step, this::publishOutput, cause -> failPublication(job, cause));
+  }
+
+  private void runStep(
+      Callable<Command.Builder> step, Runnable onCommitted, Consumer<String> onFailed) {
     context.runWithRetries(
         step,
         command -> job.proposeCommand(command, onCommitted),
         (failure, isRetried) -> {
           if (!isRetried) {
-            failPublication(job, failure.getMessage());
+            onFailed.accept(failure.getMessage());
           } else if (failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
             job.proposeState(JobState.PAUSED, FAILURE_PREFIX + failure.getMessage());
           }
           return true;
         });
+  }
+
+  /** Fails the job unless an earlier request, of any leader, has moved {@code _SUCCESS}. */
+  private void abandonPublication(PreparedPublication publication, String cause) {
+    StateChanged finalState = job.getData().getOutcome().getFinalState();
+    runStep(
+        () -> {
+          // No delayed request takes effect after these two.
+          storage.abortMoves(stagingDirectory, output, listSuccessMove(publication));
+          storage.deleteRecursively(stagingDirectory + "/" + JobLocations.SUCCESS_NAME);
+          return Command.newBuilder()
+              .setEndPublication(
+                  hasOwnSuccessFile(publication) ? finalState : createFailedState(cause));
+        },
+        () -> {},
+        _ -> failPublication(job, cause));
   }
 
   private PreparedPublication prepareMoves() throws IOException {
@@ -155,26 +179,26 @@ final class OutputPublisher {
   }
 
   private void moveSuccessFile(PreparedPublication publication) throws IOException {
-    String identity = publication.getSuccessFileIdentity();
-    boolean hasOwnIdentity = !identity.isEmpty() && readSuccessIdentity(output).equals(identity);
-    // No other job can claim an output that has this job's files, so its _SUCCESS is this job's.
-    if (!hasOwnIdentity
-        && (!hasMovedSuccessFile()
-            || !digestMovedFiles().equals(publication.getMovedFilesDigest()))) {
+    if (!hasOwnSuccessFile(publication)) {
       // A new leader thereby checks that the files still exist.
       completeMoves(publication);
     }
-    storage.completeMoves(
-        stagingDirectory,
-        output,
-        listMoves(List.of(JobLocations.SUCCESS_NAME), publication.getMoveTokensMap()));
+    storage.completeMoves(stagingDirectory, output, listSuccessMove(publication));
+  }
+
+  private static List<PreparedMove> listSuccessMove(PreparedPublication publication) {
+    return listMoves(List.of(JobLocations.SUCCESS_NAME), publication.getMoveTokensMap());
+  }
+
+  private boolean hasOwnSuccessFile(PreparedPublication publication) throws IOException {
+    String identity = publication.getSuccessFileIdentity();
+    // No other job can claim an output that has this job's files, so its _SUCCESS is this job's.
+    return (!identity.isEmpty() && readSuccessIdentity(output).equals(identity))
+        || (hasMovedSuccessFile() && digestMovedFiles().equals(publication.getMovedFilesDigest()));
   }
 
   private String readSuccessIdentity(String directory) throws IOException {
-    return storage
-        .getStatus(directory + "/" + JobLocations.SUCCESS_NAME)
-        .map(FileStatus::getIdentity)
-        .orElse("");
+    return storage.readIdentity(directory + "/" + JobLocations.SUCCESS_NAME);
   }
 
   private String digestMovedFiles() throws IOException {

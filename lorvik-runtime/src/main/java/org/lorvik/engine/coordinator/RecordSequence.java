@@ -34,6 +34,7 @@ final class RecordSequence {
   // The master's call and result outlast an epoch, so that it runs once per superstep.
   private boolean isMasterCalled;
   private String masterError = "";
+  private int masterFailureCount;
   private @Nullable SuperstepRecord nextRecord;
 
   RecordSequence(ActiveJob job, LeaderContext context, MoveCosts moveCosts, JobMaster master) {
@@ -160,7 +161,7 @@ final class RecordSequence {
   }
 
   private void handleMasterFailure(int superstep, Failure failure) {
-    if (failure.getKind() != Failure.Kind.STORAGE_UNAVAILABLE) {
+    if (!LeaderContext.shouldRetry(failure, ++masterFailureCount)) {
       job.failJob(failure.getMessage());
     } else if (superstep == getCount()) {
       masterError = failure.getMessage();
@@ -172,6 +173,7 @@ final class RecordSequence {
   private void appendRecord(SuperstepRecord record) {
     isMasterCalled = false;
     masterError = "";
+    masterFailureCount = 0;
     nextRecord = null;
     proposedRecords.put(record.getSuperstep(), record);
     job.proposeCommand(

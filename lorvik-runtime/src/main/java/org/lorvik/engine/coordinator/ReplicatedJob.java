@@ -140,7 +140,7 @@ final class ReplicatedJob {
       case DECIDE_OUTCOME -> data.setOutcome(command.getDecideOutcome());
       case FINISH_JOB -> {
         if (command.hasStoredOutcome()) {
-          data.setOutcome(command.getStoredOutcome());
+          data.clearSummary().setOutcome(command.getStoredOutcome());
         }
         finishJob(command.getFinishJob(), timeMs);
       }
@@ -154,7 +154,9 @@ final class ReplicatedJob {
   /** Returns whether {@code command} concerns the output. The first of each kind takes effect. */
   private boolean applyOutputCommand(Command command) {
     switch (command.getTypeCase()) {
-      case ADD_MOUNT_POINTS -> data.addAllMountPoints(command.getMountPointsList());
+      case ADD_MOUNT_POINTS ->
+          data.addAllMountPoints(command.getMountPointsList())
+              .setResolvedOutput(command.getResolvedOutput());
       case CLAIM_OUTPUT ->
           data.setClaim(data.hasClaim() ? data.getClaim() : command.getClaimOutput())
               .addAllMountPoints(command.getMountPointsList());
@@ -187,9 +189,16 @@ final class ReplicatedJob {
                     .setCause(removal.getRemoveWorker().getCause())));
   }
 
+  /** Returns the outcome's summary with the program's, whose entries take precedence. */
+  Map<String, String> mergeSummaries() {
+    Map<String, String> summary = new TreeMap<>(data.getOutcome().getOutput().getSummaryMap());
+    summary.putAll(data.getSummaryMap());
+    return summary;
+  }
+
   /** Enters a terminal state, and drops what only a running job needs. */
   void finishJob(StateChanged finalState, long timeMs) {
-    data.putAllSummary(data.getOutcome().getOutput().getSummaryMap())
+    data.putAllSummary(mergeSummaries())
         .addAllTopValues(
             finalState.getState() == JobState.COMPLETED
                 ? data.getOutcome().getOutput().getTopValuesList()

@@ -1,7 +1,10 @@
 package org.lorvik.engine.coordinator;
 
 import java.io.IOException;
+import java.util.List;
 import org.lorvik.engine.graph.Sections;
+import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.HistorySegment;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.storage.Durability;
@@ -10,18 +13,42 @@ import org.lorvik.storage.Storage;
 /**
  * The archived events, or records, of one job. File {@code prefix + N} is a message file with the
  * {@code segmentLength} entries from index N. Only an ended job's last file has fewer. A name has
- * only one possible content, so a deposed leader's write is harmless.
+ * only one possible content, so a deposed leader's write is harmless. Each file has a replica,
+ * unless an earlier release wrote it.
  */
 record SegmentFiles(Storage storage, String prefix, int segmentLength) {
+  private static final String REPLICA_SUFFIX = "-replica";
+
   void writeSegment(int firstIndex, HistorySegment segment) throws IOException {
-    Sections.writeMessageFile(
-        storage, prefix + firstIndex, Durability.DURABLE, SectionKind.HISTORY_SEGMENT, segment);
+    for (String suffix : List.of("", REPLICA_SUFFIX)) {
+      Sections.writeMessageFile(
+          storage,
+          prefix + firstIndex + suffix,
+          Durability.DURABLE,
+          SectionKind.HISTORY_SEGMENT,
+          segment);
+    }
   }
 
   /** Reads the segment that contains {@code index}. */
   HistorySegment readSegment(int index) throws IOException {
-    int firstIndex = index - index % segmentLength;
+    String location = prefix + (index - index % segmentLength);
+    try {
+      return readFile(location);
+    } catch (IOException exception) {
+      try {
+        return readFile(location + REPLICA_SUFFIX);
+      } catch (IOException replicaException) {
+        // The caller retries a copy that is only unavailable.
+        throw Failures.classifyFailure(replicaException).getKind() == Failure.Kind.DAMAGED_FILE
+            ? exception
+            : replicaException;
+      }
+    }
+  }
+
+  private HistorySegment readFile(String location) throws IOException {
     return Sections.readMessageFile(
-        storage, prefix + firstIndex, SectionKind.HISTORY_SEGMENT, HistorySegment.parser());
+        storage, location, SectionKind.HISTORY_SEGMENT, HistorySegment.parser());
   }
 }

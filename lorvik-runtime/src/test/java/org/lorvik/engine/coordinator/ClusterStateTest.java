@@ -56,6 +56,22 @@ class ClusterStateTest {
     assertThat(getJob().getRestoreSuperstep()).isEqualTo(-1);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'', program",
+    "stored_outcome { output { summary { key: \"id_type\" value: \"stored\" } } }, stored"
+  })
+  void keepsSummaryEntryOfProgram(String storedOutcome, String expected) throws Exception {
+    state.applyCommand(Command.newBuilder().setSubmitJob(JobSpec.getDefaultInstance()).build());
+    ReplicatedJob job = getJob();
+    applyText("append_record { summary { key: 'id_type' value: 'program' } }");
+    applyText("decide_outcome { output { summary { key: 'id_type' value: 'integer' } } }");
+
+    applyText("finish_job { state: COMPLETED } " + storedOutcome);
+
+    assertThat(job.getData().getSummaryMap()).containsEntry("id_type", expected);
+  }
+
   @Test
   void convertsSnapshotOfFirstRelease() throws Exception {
     ClusterSnapshot snapshot =

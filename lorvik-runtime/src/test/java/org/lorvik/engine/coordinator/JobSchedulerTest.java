@@ -104,10 +104,21 @@ class JobSchedulerTest {
     "mem:/target, true, mem:/target, false",
     "mem:/target, true, mem:/share/edges, false",
     "mem:/target, false, mem:/other, false",
-    "'', true, mem:/other, false"
+    "'', true, mem:/other, false",
+    "'', true, mem:/file, true",
+    "'', true, mem:/graph, true",
+    "'', true, mem:/completed, true",
+    "'', true, mem:/directory, false",
+    "'', false, mem:/file, false"
   })
   void overtakesJobOnAbsentShareIfItsLocationsAreKnown(
-      String claimedLocation, boolean hasGraph, String nextInput, boolean expected) {
+      String claimedLocation, boolean hasGraph, String nextInput, boolean expected)
+      throws Exception {
+    Storage files = new InMemoryStorage();
+    for (String name :
+        List.of("file", "graph/graph.manifest", "completed/_SUCCESS", "directory/a")) {
+      files.writeFile("mem:/" + name, new byte[1]);
+    }
     StorageGuard guard =
         new StorageGuard() {
           @Override
@@ -139,8 +150,7 @@ class JobSchedulerTest {
 
     Set<Integer> indexes =
         JobDependencies.findIndependentIndexes(
-            new GuardedStorage(new InMemoryStorage(), guard),
-            List.of(paused.build(), next.build()));
+            new GuardedStorage(files, guard), List.of(paused.build(), next.build()));
 
     assertThat(indexes.contains(1)).isEqualTo(expected);
   }

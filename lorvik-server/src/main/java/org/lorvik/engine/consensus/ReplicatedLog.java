@@ -26,6 +26,7 @@ import org.lorvik.engine.consensus.StallDetector.Activity;
 import org.lorvik.engine.consensus.StallDetector.Sample;
 import org.lorvik.engine.proto.ClusterSnapshot;
 import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.protocol.CoordinatorEvents;
 import org.lorvik.engine.protocol.MemberStatus;
 import org.lorvik.engine.protocol.NotLeaderException;
@@ -64,7 +65,7 @@ public final class ReplicatedLog implements AutoCloseable {
   private final CompletableFuture<Void> firstLeadership = new CompletableFuture<>();
   private volatile @Nullable CoordinatorEvents events;
   private volatile Runnable onLeadershipChanged = () -> {};
-  private volatile TermIndex lastSubmission = HighWaterMarks.NO_ENTRY;
+  private volatile TermIndex lastClientRequest = HighWaterMarks.NO_ENTRY;
   private volatile boolean isStarted;
   private volatile boolean isClosed;
 
@@ -169,7 +170,7 @@ public final class ReplicatedLog implements AutoCloseable {
 
   /** See {@code CoordinatorService.findMarkFailure}. Thread-safe. */
   public Optional<String> findMarkFailure(boolean acceptsAnyMarkOfTerm) {
-    TermIndex entry = lastSubmission;
+    TermIndex entry = lastClientRequest;
     TermIndex mark = marks.getWrittenMark();
     boolean isMarked =
         acceptsAnyMarkOfTerm ? mark.getTerm() >= entry.getTerm() : mark.compareTo(entry) >= 0;
@@ -443,6 +444,13 @@ public final class ReplicatedLog implements AutoCloseable {
     return command.hasSubmitJob() || command.hasDecideOutcome() || command.hasFinishJob();
   }
 
+  /** Returns whether {@code command} submits or cancels a job. */
+  private static boolean isClientRequest(Command command) {
+    return command.hasSubmitJob()
+        || command.getDecideOutcome().getFinalState().getState() == JobState.CANCELLED
+        || command.getFinishJob().getState() == JobState.CANCELLED;
+  }
+
   private void acquireLeadership(long term) {
     checkLeadership();
     if (server.isLeaderInTerm(term)) {
@@ -482,8 +490,8 @@ public final class ReplicatedLog implements AutoCloseable {
       if (batch.term() == entry.getTerm()) {
         awaitProtection(entry, batch.commands().stream().anyMatch(ReplicatedLog::isJobBoundary));
         if (server.isLeaderInTerm(entry.getTerm())
-            && batch.commands().stream().anyMatch(Command::hasSubmitJob)) {
-          lastSubmission = entry;
+            && batch.commands().stream().anyMatch(ReplicatedLog::isClientRequest)) {
+          lastClientRequest = entry;
         }
         eventThread.execute(() -> applyBatch(batch));
       }

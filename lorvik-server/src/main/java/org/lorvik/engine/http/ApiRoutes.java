@@ -50,6 +50,11 @@ final class ApiRoutes {
   private static final int MAX_PAGE_EVENT_COUNT = 10_000;
   private static final int MAX_WAIT_MILLIS = 30_000;
   private static final int LEADER_TIMEOUT_SECONDS = 30;
+  private static final String UNMARKED_SUBMISSION =
+      "the job may be queued, but storage has not recorded it; repeat the submission with the"
+          + " same submission_key: ";
+  private static final String UNMARKED_CANCELLATION =
+      "the job is cancelled, but storage has not recorded that; repeat the cancellation: ";
 
   /** Events and the signal of their successor, read in one step so that no wake-up is missed. */
   private record EventPoll(EventRange events, boolean ended, CompletableFuture<Void> nextEvent) {}
@@ -227,10 +232,10 @@ final class ApiRoutes {
     }
     JobSpec submittedSpec = existingSpec.map(other -> reuseJarLocation(spec, other)).orElse(spec);
     try {
-      checkMark(/* acceptsAnyMarkOfTerm= */ false);
+      checkMark(UNMARKED_SUBMISSION, /* acceptsAnyMarkOfTerm= */ false);
       String id = writeLeader(requests -> requests.submitJob(submittedSpec));
       // On slow storage, a repetition that needed its own mark would fail as its original did.
-      checkMark(/* acceptsAnyMarkOfTerm= */ existingSpec.isPresent());
+      checkMark(UNMARKED_SUBMISSION, /* acceptsAnyMarkOfTerm= */ existingSpec.isPresent());
       return Map.of("id", id);
     } catch (SubmissionConflictException exception) {
       throw new HttpStatusException(HTTP_CONFLICT, String.valueOf(exception.getMessage()));
@@ -272,8 +277,14 @@ final class ApiRoutes {
   }
 
   private Object cancelJob(String jobId) throws InterruptedException {
-    getJobStatus(jobId, false);
+    boolean isRepeated = getJobStatus(jobId, false).getState() == JobState.CANCELLED;
+    if (isRepeated) {
+      checkMark(UNMARKED_CANCELLATION, /* acceptsAnyMarkOfTerm= */ false);
+    }
     writeLeader(requests -> requests.cancelJob(jobId));
+    if (isRepeated || getJobStatus(jobId, false).getState() == JobState.CANCELLED) {
+      checkMark(UNMARKED_CANCELLATION, /* acceptsAnyMarkOfTerm= */ isRepeated);
+    }
     return Map.of();
   }
 
@@ -357,15 +368,11 @@ final class ApiRoutes {
     return awaitResult(service.callLeader(request));
   }
 
-  /** Without the mark, an old or copied directory would lose an accepted job unnoticed. */
-  private void checkMark(boolean acceptsAnyMarkOfTerm) {
+  /** Without the mark, an old or copied directory would lose a confirmed request unnoticed. */
+  private void checkMark(String messagePrefix, boolean acceptsAnyMarkOfTerm) {
     Optional<String> cause = service.findMarkFailure(acceptsAnyMarkOfTerm);
     if (cause.isPresent()) {
-      throw new HttpStatusException(
-          HTTP_UNAVAILABLE,
-          "the job may be queued, but storage has not recorded it; repeat the submission with the"
-              + " same submission_key: "
-              + cause.get());
+      throw new HttpStatusException(HTTP_UNAVAILABLE, messagePrefix + cause.get());
     }
   }
 

@@ -3,6 +3,7 @@ package org.lorvik.engine.http;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -65,7 +66,7 @@ final class ProgramAdmission {
       }
     } catch (JobFailedException exception) {
       result.complete(Optional.ofNullable(exception.getMessage()));
-    } catch (IOException exception) {
+    } catch (IOException | UncheckedIOException exception) {
       LOGGER.warn("cannot check program {}: {}", program.getClassName(), exception.toString());
     } finally {
       permits.release();

@@ -127,6 +127,22 @@ final class HttpApiTest {
   }
 
   @Test
+  void confirmsCancellationOnlyOnceItIsMarked() throws Exception {
+    sendRequest("POST", "/api/v1/jobs", JobRequest.createImport("/i", "/o").toJson(), TOKEN);
+    String path = "/api/v1/jobs/" + coordinators.listJobs().getFirst().getId() + "/cancel";
+    coordinators.markFailure = Optional.of("storage is down");
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      HttpResponse<String> refusal = sendRequest("POST", path, "", TOKEN);
+      assertThat(refusal.statusCode()).isEqualTo(503);
+      assertThat(refusal.body()).contains("the job is cancelled", "storage is down");
+    }
+
+    coordinators.markFailure = Optional.empty();
+    assertThat(sendRequest("POST", path, "", TOKEN).statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void namesPortThatIsInUse() {
     var address = new InetSocketAddress("127.0.0.1", getPort());
     assertThatThrownBy(() -> coordinators.startServer(0))

@@ -4,6 +4,7 @@ import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
@@ -30,8 +31,11 @@ final class MultipartUpload {
     this.uploadId = uploadId;
   }
 
-  static MultipartUpload startUpload(S3Client client, ObjectName name) {
-    var response = client.createMultipartUpload(b -> b.bucket(name.bucket()).key(name.key()));
+  static MultipartUpload startUpload(
+      S3Client client, ObjectName name, Map<String, String> userMetadata) {
+    var response =
+        client.createMultipartUpload(
+            b -> b.bucket(name.bucket()).key(name.key()).metadata(userMetadata));
     return new MultipartUpload(client, name, response.uploadId());
   }
 

@@ -1,5 +1,6 @@
 package org.lorvik.storage.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.lorvik.storage.StorageExceptions.callBackend;
 import static org.lorvik.storage.StorageExceptions.createMissingFileException;
 import static org.lorvik.storage.StorageExceptions.runBackend;
@@ -8,8 +9,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import org.lorvik.storage.ConcurrentRequests;
 import org.lorvik.storage.CorruptFileException;
 import org.lorvik.storage.FencedDirectories;
@@ -24,6 +27,9 @@ final class S3Moves {
   private static final Set<String> PART_ERROR_CODES =
       Set.of("EntityTooLarge", "EntityTooSmall", "InvalidPart", "InvalidPartOrder");
   private static final int MAX_COMPLETION_ATTEMPTS = 3;
+
+  /** The user metadata in which a copy has the identity of its source. */
+  private static final String IDENTITY_KEY = "lorvik-identity";
 
   private final S3Client client;
   private final long copyPartSize;
@@ -105,6 +111,21 @@ final class S3Moves {
         });
   }
 
+  String readIdentity(String location) throws IOException {
+    return callBackend("access", location, () -> fetchMetadata(location))
+        .map(metadata -> getIdentity(ObjectName.parseLocation(location), metadata))
+        .orElse("");
+  }
+
+  /** A staged object's key identifies it, because the name of its claim is never reused. */
+  private static String getIdentity(ObjectName name, HeadObjectResponse metadata) {
+    return metadata.metadata().entrySet().stream()
+        .filter(entry -> entry.getKey().equalsIgnoreCase(IDENTITY_KEY))
+        .map(Map.Entry::getValue)
+        .findAny()
+        .orElseGet(() -> UUID.nameUUIDFromBytes(name.key().getBytes(UTF_8)).toString());
+  }
+
   /** Returns the token of an upload to {@code target}, or "" if only the target exists. */
   private String prepareMove(String source, String target) throws IOException {
     ObjectName sourceName = ObjectName.parseLocation(source);
@@ -157,7 +178,9 @@ final class S3Moves {
   }
 
   MultipartUpload copyToUpload(ObjectName source, HeadObjectResponse metadata, ObjectName target) {
-    MultipartUpload upload = retrier.callRequest(() -> MultipartUpload.startUpload(client, target));
+    Map<String, String> userMetadata = Map.of(IDENTITY_KEY, getIdentity(source, metadata));
+    MultipartUpload upload =
+        retrier.callRequest(() -> MultipartUpload.startUpload(client, target, userMetadata));
     upload.runOrAbort(() -> copyParts(source, metadata, upload));
     return upload;
   }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.storage.AtomicOutput;
 import org.lorvik.storage.FencedDirectories;
@@ -108,7 +109,7 @@ final class S3Output extends AtomicOutput {
 
   private MultipartUpload uploadPart() {
     if (upload == null) {
-      upload = MultipartUpload.startUpload(client, name);
+      upload = MultipartUpload.startUpload(client, name, Map.of());
     }
     upload.uploadPart(createBody());
     bufferedSize = 0;

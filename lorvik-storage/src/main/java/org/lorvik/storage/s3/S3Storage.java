@@ -228,6 +228,11 @@ public final class S3Storage extends RemoteStorage {
   }
 
   @Override
+  public String readIdentity(String location) throws IOException {
+    return new S3Moves(client, copyPartSize).readIdentity(location);
+  }
+
+  @Override
   public void abortMoves(String fence, String targetDirectory, List<PreparedMove> moves)
       throws IOException {
     runBackend(

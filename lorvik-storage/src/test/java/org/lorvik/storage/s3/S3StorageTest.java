@@ -15,6 +15,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -266,7 +267,7 @@ class S3StorageTest extends StorageContract {
 
   @Test
   void deleteAbortsAbandonedUploads() throws IOException {
-    MultipartUpload.startUpload(directClient, ObjectName.parseLocation(file));
+    MultipartUpload.startUpload(directClient, ObjectName.parseLocation(file), Map.of());
     assertThat(countUploads()).isOne();
     storage.deleteRecursively(directory);
     assertThat(countUploads()).isZero();

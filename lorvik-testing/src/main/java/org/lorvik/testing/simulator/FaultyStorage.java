@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -45,6 +46,9 @@ final class FaultyStorage implements Storage {
   /** Returns, by host and location, the error of a file's creation, if there is one. */
   BiFunction<Integer, String, Optional<IOException>> creationErrorInjector =
       (_, _) -> Optional.empty();
+
+  /** Receives the location of each deletion before it takes effect. */
+  Consumer<String> deletionListener = _ -> {};
 
   /** Runs before and after each request of a worker. */
   Runnable workerRequestListener = () -> {};
@@ -227,6 +231,7 @@ final class FaultyStorage implements Storage {
   @Override
   public void deleteRecursively(String location) throws IOException {
     checkAvailability(location);
+    deletionListener.accept(location);
     files.deleteRecursively(location);
     version++;
     delayedRequests.recordRequest(location, storage -> storage.deleteRecursively(location));

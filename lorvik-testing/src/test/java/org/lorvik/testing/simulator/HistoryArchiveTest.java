@@ -67,11 +67,15 @@ class HistoryArchiveTest {
   }
 
   @Test
-  void reportsDamagedSegment() {
+  void reportsDamagedSegmentOnlyIfItsReplicaIsDamagedToo() throws IOException {
     String jobId = submitJob(0);
     appendRecords(jobId, 10);
+    List<JobEvent> expectedEvents = getLeader().getJobEvents(jobId, 0).readEvents(100);
     String file = listEventFiles().getFirst();
     cluster.storage.damageFile(file);
+    assertThat(getLeader().getJobEvents(jobId, 0).readEvents(100)).isEqualTo(expectedEvents);
+
+    cluster.storage.damageFile(file + "-replica");
 
     assertThatThrownBy(() -> getLeader().getJobEvents(jobId, 0).readEvents(100))
         .isInstanceOf(IOException.class)

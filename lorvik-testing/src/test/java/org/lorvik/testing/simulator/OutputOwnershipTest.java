@@ -1,15 +1,18 @@
 package org.lorvik.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.lorvik.testing.simulator.EventQueue.SECOND;
 
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +113,63 @@ class OutputOwnershipTest {
     getLeader().coordinator.onLeadershipAcquired(getLeader().term);
 
     assertThat(awaitEnd().getState()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void completesIfDelayedRequestMovesSuccessFileAfterFailedCheck() {
+    submitJob();
+    runEventsUntil(() -> !getJob().getPublication().getMovedFilesDigest().isEmpty());
+    String claim = OUTPUT + "/" + getJob().getClaim().getDirectoryName();
+    files.deleteRecursively(FencedDirectories.getMarkerLocation(claim));
+    // The request runs just before the first one that would make it fail.
+    cluster.storage.deletionListener =
+        location -> {
+          if (location.startsWith(claim) && files.getStatus(claim + "/_SUCCESS").isPresent()) {
+            assertThatCode(() -> files.moveFiles(claim, OUTPUT, List.of("_SUCCESS")))
+                .doesNotThrowAnyException();
+          }
+        };
+
+    assertThat(awaitEnd().getState()).isEqualTo(JobState.COMPLETED);
+    assertThat(files.getStatus(OUTPUT + "/_SUCCESS")).isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, COMPLETED", "1000, FAILED"})
+  void leaderRepeatsWorkAfterUnknownException(int faultSeconds, JobState expectedState) {
+    submitJob();
+    runEventsUntil(() -> getJob().hasOutcome());
+    long endTime = cluster.queue.getTime() + faultSeconds * SECOND;
+    cluster.storage.errorInjector =
+        location -> {
+          if (location.startsWith(OUTPUT) && cluster.queue.getTime() < endTime) {
+            throw new IllegalStateException("injected");
+          }
+          return Optional.empty();
+        };
+
+    assertThat(awaitEnd().getState()).isEqualTo(expectedState);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, COMPLETED", "2, FAILED"})
+  void unknownExceptionFailsJobOnlyIfTwoWorkersHaveIt(int faultyCount, JobState expectedState) {
+    Set<Integer> faultyHosts = new HashSet<>();
+    cluster.expectedEvictionCause = "internal error";
+    cluster.storage.creationErrorInjector =
+        (host, _) -> {
+          if (host > 0 && faultyHosts.size() < faultyCount) {
+            faultyHosts.add(host);
+          }
+          if (faultyHosts.contains(host)) {
+            throw new IllegalStateException("injected");
+          }
+          return Optional.empty();
+        };
+    submitJob();
+
+    assertThat(awaitEnd().getState()).isEqualTo(expectedState);
+    assertThat(getJob().getEventTotals().getLostWorkerCount()).isOne();
   }
 
   @Test

@@ -227,6 +227,26 @@ class StorageAccessTest {
     assertThat(jobs.getFirst().getState().getState()).isEqualTo(JobState.COMPLETED);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/checkpoint-", "/output-0/"})
+  void workerWithUnknownExceptionIsEvicted(String directory) {
+    List<JobData> jobs =
+        runFault(
+            JobData::hasGraph,
+            cluster -> {
+              injectCreationError(
+                  cluster,
+                  1,
+                  directory,
+                  _ -> {
+                    throw new IllegalStateException("injected");
+                  });
+              cluster.expectedEvictionCause = "internal error";
+            });
+    assertThat(jobs.getFirst().getState().getState()).isEqualTo(JobState.COMPLETED);
+    assertThat(jobs.getFirst().getEventTotals().getLostWorkerCount()).isOne();
+  }
+
   @Test
   void fullOutputDiskPausesStartingJob() {
     var error = new FileSystemException("/a", null, "No space left on device");
