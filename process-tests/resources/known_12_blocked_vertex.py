@@ -1,5 +1,9 @@
-"""After a job whose computeVertex blocks is cancelled, the next job must complete."""
+"""After a job whose computeVertex blocks is cancelled, the next job must complete.
 
+With the argument "uninterruptible", the call ignores interrupts.
+"""
+
+import sys
 import time
 
 from local_cluster import Cluster, build_jar, run_check, wait_until
@@ -27,6 +31,10 @@ public final class Sleeper implements VertexProgram {
   }
 }
 """
+if "uninterruptible" in sys.argv:
+    SOURCE = SOURCE.replace(
+        "throw new IllegalStateException(exception);", "new java.util.concurrent.Semaphore(0).acquireUninterruptibly();"
+    )
 
 
 def check_cancellation(is_control):

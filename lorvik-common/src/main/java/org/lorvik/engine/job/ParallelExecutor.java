@@ -3,8 +3,10 @@ package org.lorvik.engine.job;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -28,13 +30,20 @@ public final class ParallelExecutor implements AutoCloseable {
   }
 
   private static ExecutorService createThreads(int threadCount) {
-    return Executors.newFixedThreadPool(
-        Math.max(1, threadCount - 1),
+    int poolSize = Math.max(1, threadCount - 1);
+    return new ThreadPoolExecutor(
+        poolSize,
+        poolSize,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
         Thread.ofPlatform()
             .name("compute-", 1)
             .daemon()
             .inheritInheritableThreadLocals(false)
-            .factory());
+            .factory(),
+        // A loop does not wait for a task that never starts.
+        new ThreadPoolExecutor.DiscardPolicy());
   }
 
   /** Creates an executor. With a {@code threadCount} of 1 it starts no thread. */
@@ -96,8 +105,8 @@ public final class ParallelExecutor implements AutoCloseable {
     }
   }
 
-  /** Ends the threads, which frees their thread-local values. No loop may be running. */
-  public void replaceThreads() {
+  /** Ends the threads, which frees their thread-local values. A running loop keeps its own. */
+  public synchronized void replaceThreads() {
     threads.shutdown();
     threads = createThreads(threadCount);
   }

@@ -28,6 +28,7 @@ public final class JarClassLoader extends ClassLoader implements Closeable {
   private static final String API_PREFIX = VertexProgram.class.getPackageName() + ".";
 
   private final JarFile jar;
+  private final ProgramThreads threads = new ProgramThreads();
   private final MutableCallSite loopCheck =
       new MutableCallSite(MethodHandles.empty(MethodType.methodType(void.class)));
 
@@ -35,6 +36,10 @@ public final class JarClassLoader extends ClassLoader implements Closeable {
   public JarClassLoader(InputStream content, Path jarDirectory) throws IOException {
     super(ClassLoader.getPlatformClassLoader());
     jar = LocalJars.openCopy(content, jarDirectory);
+  }
+
+  ProgramThreads getThreads() {
+    return threads;
   }
 
   CallSite getLoopCheck() {

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import org.lorvik.api.Parameters;
@@ -73,9 +74,16 @@ public final class ProgramClass {
     }
   }
 
-  /** Stops the loops of a jar's code within a second after {@code hasJobEnded} becomes true. */
+  /** Aborts a jar's loops and waits within a second after {@code hasJobEnded} becomes true. */
   public void abortOnJobEnd(BooleanSupplier hasJobEnded) {
     var _ = new ProgramWatchdog(constructor.getDeclaringClass(), hasJobEnded, "the job has ended");
+  }
+
+  /** Returns a stack frame of the jar that a thread is running. Thread-safe. */
+  public Optional<String> findRunningCall() {
+    return constructor.getDeclaringClass().getClassLoader() instanceof JarClassLoader loader
+        ? loader.getThreads().findRunningCall()
+        : Optional.empty();
   }
 
   /** Frees the local copy of the jar, if there is one. No instance may be used afterwards. */

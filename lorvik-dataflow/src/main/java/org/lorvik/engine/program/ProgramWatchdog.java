@@ -7,7 +7,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
-/** Aborts the loops of a user's jar once a condition holds. It ignores built-in programs. */
+/**
+ * Aborts the loops and interrupts the calls of a user's jar once a condition holds. It ignores
+ * built-in programs.
+ */
 public final class ProgramWatchdog implements AutoCloseable {
   private final BooleanSupplier condition;
   private final String reason;
@@ -48,10 +51,12 @@ public final class ProgramWatchdog implements AutoCloseable {
               if (isClosed) {
                 return;
               }
-              if (condition.getAsBoolean()) {
+              if (!hasAborted && condition.getAsBoolean()) {
                 hasAborted = true;
                 loader.abortLoops(reason);
-              } else {
+              }
+              // A program may ignore an interrupt, and block again.
+              if (!hasAborted || loader.getThreads().interruptThreads()) {
                 schedulePoll(loader);
               }
             });

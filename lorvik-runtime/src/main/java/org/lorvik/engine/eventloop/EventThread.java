@@ -5,10 +5,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.security.SecureRandom;
-import java.util.EnumMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -25,14 +30,24 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   private static final long IDLE_THREAD_SECONDS = 5;
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
+  private record OwnedTask(Object owner, Runnable task) implements Runnable {
+    @Override
+    public void run() {
+      task.run();
+    }
+  }
+
   private final SecureRandom random = new SecureRandom();
   private final Consumer<Throwable> failureHandler;
   private final SequentialExecutor events = new SequentialExecutor();
   private final ScheduledThreadPoolExecutor executor =
       new ScheduledThreadPoolExecutor(
           1, createThreadFactory("event"), new ThreadPoolExecutor.DiscardPolicy());
-  private final Map<ExecutorKind, ThreadPoolExecutor> executorsByKind =
-      new EnumMap<>(ExecutorKind.class);
+  private final Map<ExecutorKind, ThreadPoolExecutor> executorsByKind = new ConcurrentHashMap<>();
+  private final Map<Object, Executor> isolatedExecutorsByOwner = new WeakHashMap<>();
+  private final Object computeLock = new Object();
+  // Guarded by computeLock.
+  private final Set<Object> runningOwners = new HashSet<>();
 
   /** An exception that escapes on the event thread halts the process. */
   public EventThread(int concurrentThreadCount) {
@@ -111,21 +126,53 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
     // Events never block, so a serial executor runs its own completions and saves a thread switch.
     Executor completions = executorKind == ExecutorKind.CONCURRENT ? this : this::executeOnCaller;
     requireNonNull(executorsByKind.get(executorKind))
-        .execute(
-            () -> {
-              try {
-                T result = work.call();
-                completions.execute(() -> onSuccess.accept(result));
-              } catch (Throwable failure) {
-                completions.execute(() -> onFailure.accept(failure));
-              }
-            });
+        .execute(() -> completions.execute(runWork(work, onSuccess, onFailure)));
+  }
+
+  @Override
+  public <T> void submitComputeWork(
+      Object owner, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    Runnable task =
+        () -> {
+          synchronized (computeLock) {
+            runningOwners.add(owner);
+          }
+          Runnable completion = runWork(work, onSuccess, onFailure);
+          synchronized (computeLock) {
+            runningOwners.remove(owner);
+          }
+          executeOnCaller(completion);
+        };
+    isolatedExecutorsByOwner
+        .getOrDefault(owner, getComputeExecutor())
+        .execute(new OwnedTask(owner, task));
+  }
+
+  @Override
+  public boolean isolateComputeWork(Object owner) {
+    // The lock keeps the old thread from taking a task while the queue is divided.
+    synchronized (computeLock) {
+      if (!runningOwners.contains(owner) || isolatedExecutorsByOwner.containsKey(owner)) {
+        return false;
+      }
+      ThreadPoolExecutor isolated = getComputeExecutor();
+      ThreadPoolExecutor replacement = createExecutor("compute", 1);
+      List<Runnable> tasks = new ArrayList<>();
+      isolated.getQueue().drainTo(tasks);
+      for (Runnable task : tasks) {
+        boolean isOwned = task instanceof OwnedTask owned && owned.owner().equals(owner);
+        (isOwned ? isolated : replacement).execute(task);
+      }
+      isolatedExecutorsByOwner.put(owner, isolated);
+      executorsByKind.put(ExecutorKind.COMPUTE, replacement);
+      return true;
+    }
   }
 
   @Override
   public void replaceComputeThread() {
     // A pool replaces a thread whose task throws, and keeps the order of its queue.
-    requireNonNull(executorsByKind.get(ExecutorKind.COMPUTE))
+    getComputeExecutor()
         .execute(
             () -> {
               Thread.currentThread().setUncaughtExceptionHandler((_, _) -> {});
@@ -145,6 +192,21 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private ThreadPoolExecutor getComputeExecutor() {
+    return requireNonNull(executorsByKind.get(ExecutorKind.COMPUTE));
+  }
+
+  /** Returns the call of one of the callbacks. */
+  private static <T> Runnable runWork(
+      Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    try {
+      T result = work.call();
+      return () -> onSuccess.accept(result);
+    } catch (Throwable failure) {
+      return () -> onFailure.accept(failure);
     }
   }
 

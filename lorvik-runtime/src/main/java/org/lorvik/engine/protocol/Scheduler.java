@@ -39,6 +39,20 @@ public interface Scheduler {
       Consumer<T> onSuccess,
       Consumer<Throwable> onFailure);
 
+  /** Like {@link #submitWork} on the compute executor, for {@link #isolateComputeWork}. */
+  default <T> void submitComputeWork(
+      Object owner, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    submitWork(ExecutorKind.COMPUTE, work, onSuccess, onFailure);
+  }
+
+  /**
+   * If the running compute work is that of {@code owner}, leaves the thread to that owner's queued
+   * and future work, moves all other work to a new thread, and returns true.
+   */
+  default boolean isolateComputeWork(Object owner) {
+    return false;
+  }
+
   /** Runs later compute work on a new thread, which frees the old one's thread-local values. */
   default void replaceComputeThread() {}
 }

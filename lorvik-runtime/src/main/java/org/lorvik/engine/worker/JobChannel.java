@@ -85,17 +85,21 @@ final class JobChannel {
       Consumer<T> onSuccess,
       Consumer<Throwable> onFailure) {
     pendingWorkCount++;
-    scheduler.submitWork(
-        executorKind,
-        work,
+    Consumer<T> handleSuccess =
         result -> {
           onSuccess.accept(result);
           finishWork();
-        },
+        };
+    Consumer<Throwable> handleFailure =
         throwable -> {
           onFailure.accept(throwable);
           finishWork();
-        });
+        };
+    if (executorKind == Scheduler.ExecutorKind.COMPUTE) {
+      scheduler.submitComputeWork(this, work, handleSuccess, handleFailure);
+    } else {
+      scheduler.submitWork(executorKind, work, handleSuccess, handleFailure);
+    }
   }
 
   /** Marks the job as ended. {@code callback} runs when the last work completes, so submit some. */

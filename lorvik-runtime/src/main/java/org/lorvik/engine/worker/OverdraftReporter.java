@@ -48,7 +48,13 @@ final class OverdraftReporter {
             });
     overdraft = next;
     openEpoch = epoch;
-    executor.runCleanup(() -> MemoryOverdraft.setEnabled(next));
+    executor.runCleanup(
+        () -> {
+          // The isolated work of an ended job must not replace the next job's overdraft.
+          if (!channel.isClosed()) {
+            MemoryOverdraft.setEnabled(next);
+          }
+        });
   }
 
   /** Disables the overdraft once the work that is on the compute executor has ended. */

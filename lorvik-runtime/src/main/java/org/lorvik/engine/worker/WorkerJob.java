@@ -42,6 +42,7 @@ final class WorkerJob {
   private final OverdraftReporter overdrafts;
   private final EpochFence fence;
   private final TaskExecutor taskExecutor;
+  private final ProgramMonitor program;
   private final NavigableMap<Integer, SuperstepRecord> uncommittedRecords = new TreeMap<>();
   private List<ShardAssignment> announcedShards = List.of();
   private @Nullable WorkerEpoch epoch;
@@ -55,6 +56,7 @@ final class WorkerJob {
       TaskSlots taskSlots) {
     this.channel = channel;
     this.resources = resources;
+    this.program = new ProgramMonitor(channel, resources);
     this.fence = fence;
     this.taskExecutor = new TaskExecutor(channel, resources, taskSlots);
     long budgetBytes = config.logBudgetBytes();
@@ -77,7 +79,7 @@ final class WorkerJob {
                 channel.getScheduler()::getMonotonicNanos,
                 this::awaitReadRetry,
                 channel::isClosed,
-                resources.programLoader()));
+                program));
     this.standbyCopier = new StandbyCopier(channel, shards, standbyCopies);
     this.loader =
         new ShardLoader(channel, resources.storage(), shards, executor, this::advanceEpoch);
@@ -194,7 +196,12 @@ final class WorkerJob {
     loader.cancelSpeculativeLoads();
     preloader.retainPreloads(List.of());
     overdrafts.disableOverdraft();
-    executor.runCleanup(shards::close);
+    executor.runCleanup(
+        () -> {
+          shards.close();
+          program.releaseProgram();
+        });
+    program.scheduleIsolation();
     channel.getScheduler().replaceComputeThread();
   }
 

@@ -126,4 +126,24 @@ class EventThreadTest {
       assertThat(events.take()).isEqualTo(index);
     }
   }
+
+  @Test
+  void isolatedOwnerBlocksOnlyItsOwnWork() throws InterruptedException {
+    CompletableFuture<Integer> result = new CompletableFuture<>();
+    eventThread.submitComputeWork(
+        "blocked", () -> events.add(0) && events.add(result.join()), _ -> {}, events::add);
+    eventThread.submitComputeWork("blocked", () -> events.add(4), _ -> {}, events::add);
+    eventThread.submitComputeWork("next", () -> events.add(1), _ -> {}, events::add);
+    assertThat(events.take()).isEqualTo(0);
+
+    assertThat(eventThread.isolateComputeWork("next")).isFalse();
+    assertThat(eventThread.isolateComputeWork("blocked")).isTrue();
+    eventThread.submitComputeWork("blocked", () -> events.add(5), _ -> {}, events::add);
+    eventThread.submitComputeWork(
+        "next", () -> events.add(2), _ -> result.complete(3), events::add);
+
+    for (int index = 1; index <= 5; index++) {
+      assertThat(events.take()).isEqualTo(index);
+    }
+  }
 }
