@@ -7,10 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.coordinator.LinkProbes.Link;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.HostProbe;
+import org.lorvik.engine.proto.LinkProbe;
 import org.lorvik.engine.proto.RemoveWorker;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
@@ -30,6 +34,8 @@ final class Membership {
   private static final long TICK_MILLIS = HostFailureDetector.TICK_MILLIS;
   private static final long QUARANTINE_MILLIS = 30_000;
   private static final int LONG_PAUSE_DIVISOR = 8;
+  // A firewall may reject packets for as long as it may drop them.
+  private static final long RESET_GRACE_MILLIS = 700;
 
   private static final class Member {
     final WorkerInfo info;
@@ -37,6 +43,7 @@ final class Membership {
     long connectionId = NO_CONNECTION;
     long lastMessageMillis;
     boolean isLeaving;
+    boolean hasConnected;
     @Nullable LinkRecoveryDetector linkDetector;
     WorkerMetrics metrics = WorkerMetrics.getDefaultInstance();
 
@@ -58,6 +65,9 @@ final class Membership {
   private final CoordinatorNetwork network;
   private final UnreachableHosts unreachableHosts;
   private final IoStalls ioStalls;
+  private final LinkQuarantine linkQuarantine;
+  private final PeerLinkMonitor peerLinks;
+  private final LeaderLinkMonitor leaderLinks;
   // The replicated members, less those whose eviction is proposed.
   private final Map<Long, Member> members = new LinkedHashMap<>();
   private final Map<Long, Member> membersByConnection = new HashMap<>();
@@ -78,6 +88,9 @@ final class Membership {
     this.isolationDetector = new LeaderIsolationDetector(context, cluster, network);
     this.unreachableHosts = new UnreachableHosts(context);
     this.ioStalls = new IoStalls(context, cluster, this);
+    this.linkQuarantine = new LinkQuarantine(context, cluster, this);
+    this.peerLinks = new PeerLinkMonitor(context, cluster, this);
+    this.leaderLinks = new LeaderLinkMonitor(context, cluster, network, this);
     this.lastTickMillis = context.getNowMillis();
     for (WorkerInfo worker : cluster.getWorkers().values()) {
       // Workers need up to one timeout to notice that the leader has changed.
@@ -89,7 +102,7 @@ final class Membership {
               lastTickMillis + context.getConfig().heartbeatTimeoutMillis());
       members.put(worker.getIncarnation(), member);
       hostDetector.addWorker(worker, /* timeoutFactor= */ 1);
-      probeMember(member);
+      probeMember(member, () -> true);
     }
     context.scheduleCallback(TICK_MILLIS, this::checkHeartbeats);
   }
@@ -97,6 +110,10 @@ final class Membership {
   /** Returns a number that changes whenever a connection or the set of usable workers does. */
   long getVersion() {
     return version;
+  }
+
+  void incrementVersion() {
+    version++;
   }
 
   long getMillisSinceLastJoin() {
@@ -113,6 +130,19 @@ final class Membership {
 
   boolean isLive(long incarnation) {
     return members.containsKey(incarnation);
+  }
+
+  /** Returns whether a worker is live, and has been silent for at most half a heartbeat timeout. */
+  boolean isResponding(long incarnation) {
+    Member member = members.get(incarnation);
+    return member != null
+        && context.getNowMillis() - member.lastMessageMillis
+            <= context.getConfig().heartbeatTimeoutMillis() / 2;
+  }
+
+  /** Returns a live worker. */
+  WorkerInfo getWorker(long incarnation) {
+    return Objects.requireNonNull(members.get(incarnation)).info;
   }
 
   /** Returns the recent exits with a higher number, in order. */
@@ -153,11 +183,16 @@ final class Membership {
             .map(member -> member.info)
             .filter(worker -> !cluster.isDraining(worker.getIncarnation()))
             .toList();
-    List<WorkerInfo> healthyWorkers =
-        workers.stream()
-            .filter(worker -> !quarantineEndMillis.containsKey(worker.getId()))
-            .toList();
-    return healthyWorkers.isEmpty() ? workers : healthyWorkers;
+    return preferWorkers(
+        preferWorkers(workers, id -> !linkQuarantine.containsWorker(id)),
+        id -> !quarantineEndMillis.containsKey(id));
+  }
+
+  private static List<WorkerInfo> preferWorkers(
+      List<WorkerInfo> workers, Predicate<String> isPreferredId) {
+    List<WorkerInfo> preferred =
+        workers.stream().filter(worker -> isPreferredId.test(worker.getId())).toList();
+    return preferred.isEmpty() ? workers : preferred;
   }
 
   void sendMessage(long incarnation, CoordinatorMessage message) {
@@ -185,6 +220,10 @@ final class Membership {
       // The worker may have left this connection, so it keeps a new leader's additional timeout.
       member.lastMessageMillis = Math.max(member.lastMessageMillis, context.getNowMillis());
       membersByConnection.put(connectionId, member);
+      if (member.hasConnected) {
+        leaderLinks.recordReconnection(incarnation);
+      }
+      member.hasConnected = true;
     }
   }
 
@@ -208,6 +247,34 @@ final class Membership {
     hostDetector.recordProbeResult(witness, result);
   }
 
+  void recordUnreachablePeer(WorkerInfo reporter, WorkerMessage report) {
+    peerLinks.recordReport(
+        new Link(reporter.getIncarnation(), report.getPeerUnreachable()),
+        report.getIsLinkTimeout());
+  }
+
+  void recordLinkProbe(WorkerInfo source, LinkProbe result) {
+    Link link = new Link(source.getIncarnation(), result.getTarget().getIncarnation());
+    if (result.hasTarget()) {
+      peerLinks.recordProbeResult(link, result.getIsReachable());
+    } else {
+      leaderLinks.clearFault(link.source());
+    }
+    if (result.getIsReachable()) {
+      linkQuarantine.recordSuccess(link);
+    }
+  }
+
+  LinkQuarantine getLinkQuarantine() {
+    return linkQuarantine;
+  }
+
+  /** Returns the fault of a worker that explains why a job makes no progress, or "". */
+  String getStallReason() {
+    String reason = ioStalls.getPauseReason();
+    return reason.isEmpty() ? leaderLinks.getPauseReason() : reason;
+  }
+
   IoStalls getIoStalls() {
     return ioStalls;
   }
@@ -216,12 +283,13 @@ final class Membership {
     return hostDetector.getSuspects();
   }
 
-  void detachConnection(long connectionId) {
+  void detachConnection(long connectionId, boolean isReset) {
     Member member = membersByConnection.remove(connectionId);
     if (member != null) {
       member.connectionId = NO_CONNECTION;
       version++;
-      probeMember(member);
+      long closeMillis = context.getNowMillis();
+      probeMember(member, () -> !isReset || hasResetGraceEnded(closeMillis));
     }
   }
 
@@ -319,6 +387,7 @@ final class Membership {
     members.remove(incarnation);
     hostDetector.removeWorker(incarnation);
     ioStalls.removeWorker(incarnation);
+    leaderLinks.clearFault(incarnation);
     context.proposeCommand(
         Command.newBuilder()
             .setRemoveWorker(
@@ -352,17 +421,38 @@ final class Membership {
     }
   }
 
-  /** Tells an exited process from a lost connection, which only costs a new epoch. */
-  private void probeMember(Member member) {
+  /**
+   * Tells an exited process from a lost connection, which only costs a new epoch. A firewall can
+   * reset a connection and refuse the probes, but it cannot close the connection in order.
+   */
+  private void probeMember(Member member, BooleanSupplier isRefusalConclusive) {
+    long incarnation = member.info.getIncarnation();
     network.probeWorker(
         member.info,
         context.guardCallback(
             () -> {
-              if (member.connectionId == NO_CONNECTION) {
-                evictWorker(
-                    member.info.getIncarnation(), "the process has exited", /* hasExited= */ true);
+              if (member.connectionId != NO_CONNECTION || !isLive(incarnation)) {
+                return;
+              }
+              if (isRefusalConclusive.getAsBoolean()) {
+                evictWorker(incarnation, "the process has exited", /* hasExited= */ true);
+              } else {
+                context.scheduleCallback(
+                    TICK_MILLIS, () -> probeMember(member, isRefusalConclusive));
               }
             }));
+  }
+
+  /** While most workers have been silent since a reset, the leader suspects its own firewall. */
+  private boolean hasResetGraceEnded(long resetMillis) {
+    return context.getNowMillis() - resetMillis >= RESET_GRACE_MILLIS
+        && members.values().stream()
+                .filter(
+                    member ->
+                        member.connectionId == NO_CONNECTION
+                            || member.lastMessageMillis <= resetMillis + TICK_MILLIS)
+                .count()
+            <= Math.max(1, members.size() / 2);
   }
 
   /** Gives a silent member a whole timeout to reconnect once its link works again. */
@@ -404,7 +494,7 @@ final class Membership {
       long memberLimit = Math.max(limit, timeout * backoff.getTimeoutFactor(member.info, now));
       long silenceMillis = now - member.lastMessageMillis;
       if (silenceMillis <= memberLimit || member.busyDetector.shouldDelayEviction(silenceMillis)) {
-        member.busyDetector.probeIfSilent(silenceMillis);
+        member.busyDetector.probeIfSilent(silenceMillis, member.connectionId != NO_CONNECTION);
       } else {
         backoff.recordEviction(member.info, now);
         evictWorker(

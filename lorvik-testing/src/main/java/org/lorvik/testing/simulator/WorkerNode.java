@@ -32,6 +32,7 @@ final class WorkerNode implements WorkerNetwork {
   final int host;
   final SimulatedProcess process;
   final SimulatedLogDisk disk = new SimulatedLogDisk();
+  final SimulatedLogDisk replicaDisk = new SimulatedLogDisk();
   final SimulatedShuffleDisk shuffleDisk;
   final BufferPool pool = new BufferPool();
   private final Cluster cluster;
@@ -48,6 +49,12 @@ final class WorkerNode implements WorkerNetwork {
   boolean hasSpeculativeLoad;
 
   boolean isLeaving;
+
+  /** A large message from a coordinator blocks its connection, as with a wrong MTU. */
+  boolean dropsLargeMessages;
+
+  /** No coordinator can read the states of its threads. */
+  boolean isProcessHidden;
 
   WorkerNode(Cluster cluster, int host) {
     this.cluster = cluster;
@@ -72,6 +79,7 @@ final class WorkerNode implements WorkerNetwork {
             new WorkerResources(
                 cluster.storage.createView(host),
                 disk,
+                replicaDisk,
                 shuffleDisk,
                 new IoMonitor(process::listPendingCalls, List.of(DISK_LOCATION)),
                 new SimulatedStageRunner(cluster),
@@ -259,6 +267,20 @@ final class WorkerNode implements WorkerNetwork {
   }
 
   @Override
+  public void probeLink(WorkerInfo peer, Consumer<Boolean> onResult) {
+    WorkerNode target = cluster.getWorker(peer);
+    boolean isRefused = cluster.links.isRejected(host, target.host) || !target.process.isAlive();
+    boolean isReachable =
+        !isRefused
+            && target.process.isRunning()
+            && cluster.links.canConnect(host, target.host)
+            && !target.dropsLargeMessages;
+    process.scheduleAction(
+        isRefused || isReachable ? cluster.links.drawLatency() : PEER_TIMEOUT,
+        () -> onResult.accept(isReachable));
+  }
+
+  @Override
   public void setHeartbeatTimeout(long timeoutMillis) {
     // Every scenario has the default heartbeat timeout.
   }
@@ -314,7 +336,9 @@ final class WorkerNode implements WorkerNetwork {
     memberIndex = (memberIndex + 1) % cluster.coordinators.size();
     CoordinatorNode member = cluster.coordinators.get(memberIndex);
     boolean isReachable = cluster.links.canConnect(host, member.host);
-    if (isReachable && member.process.isRunning()) {
+    if (cluster.links.isRejected(member.host, host)) {
+      scheduleConnection();
+    } else if (isReachable && member.process.isRunning()) {
       connection = new ControlConnection(cluster, cluster.createConnectionId(), this, member);
       member.acceptConnection(connection);
       worker.onCoordinatorConnected();

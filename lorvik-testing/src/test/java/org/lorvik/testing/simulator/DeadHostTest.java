@@ -3,6 +3,7 @@ package org.lorvik.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
 import static org.lorvik.testing.simulator.EventQueue.SECOND;
+import static org.lorvik.testing.simulator.FaultScripts.runOnceJobIsRunning;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,6 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lorvik.engine.proto.JobState;
 
 /** Which faults evict a worker before or after the heartbeat timeout of 4 s. */
 @ParameterizedClass
@@ -75,6 +75,61 @@ class DeadHostTest {
           cluster.workers.getFirst().process.pauseProcess(silentSeconds * SECOND);
         };
     assertThat(countEvictions(observedSeconds * SECOND, fault)).isEqualTo(expectedEvictionCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"25, 27, 0", "40, 33, 1"})
+  void extendsTimeoutOfRemoteProcessWhoseHostAnswers(
+      int silentSeconds, int observedSeconds, int expectedEvictionCount) {
+    Consumer<Cluster> fault =
+        cluster -> {
+          cluster.countEvent(Fault.PAUSE_WORKER.name());
+          cluster.workers.getFirst().isProcessHidden = true;
+          cluster.workers.getFirst().process.pauseProcess(silentSeconds * SECOND);
+        };
+    assertThat(countEvictions(/* workerCount= */ 3, observedSeconds * SECOND, fault))
+        .isEqualTo(expectedEvictionCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 500, 0", "4, 5000, 0", "1, 2000, 1"})
+  void takesOnlyLastingRefusalsOfMinorityForExits(
+      int rejectedCount, int faultMillis, int expectedEvictionCount) {
+    Consumer<Cluster> fault =
+        cluster -> {
+          cluster.expectedEvictionCause = "the process has exited";
+          for (WorkerNode worker : cluster.workers.subList(0, rejectedCount)) {
+            cluster.links.rejectFrames(0, worker.host, faultMillis * MILLISECOND);
+            worker.resetConnection();
+          }
+        };
+    assertThat(countEvictions(/* workerCount= */ 4, 15 * SECOND, fault))
+        .isEqualTo(expectedEvictionCount);
+  }
+
+  @Test
+  void keepsRefusingWorkerWhileAllOthersAreSilent() {
+    Consumer<Cluster> fault =
+        cluster -> {
+          cluster.links.rejectFrames(0, cluster.workers.getFirst().host, 2 * SECOND);
+          cluster.workers.getFirst().resetConnection();
+          for (WorkerNode worker : cluster.workers.subList(1, 3)) {
+            cluster.links.blockLink(worker.host, 0, 2 * SECOND);
+          }
+        };
+    assertThat(countEvictions(/* workerCount= */ 3, 10 * SECOND, fault)).isZero();
+  }
+
+  @Test
+  void keepsMajorityThatLeaderAndOnlyWitnessCannotReach() {
+    Consumer<Cluster> fault =
+        cluster -> {
+          for (WorkerNode worker : cluster.workers.subList(0, 3)) {
+            cluster.links.blockLink(worker.host, 0, 3 * SECOND);
+            cluster.links.blockLink(worker.host, cluster.workers.getLast().host, 3 * SECOND);
+          }
+        };
+    assertThat(countEvictions(/* workerCount= */ 4, 10 * SECOND, fault)).isZero();
   }
 
   @Test
@@ -195,16 +250,5 @@ class DeadHostTest {
       result.queue.runNextEvent();
     }
     return counts.getFirst();
-  }
-
-  private static void runOnceJobIsRunning(Cluster cluster, Consumer<Cluster> script) {
-    CoordinatorNode leader = cluster.log.findLeader();
-    if (leader != null
-        && leader.coordinator.listJobs().stream()
-            .anyMatch(job -> job.getState() == JobState.RUNNING)) {
-      script.accept(cluster);
-    } else {
-      cluster.queue.scheduleEvent(10 * MILLISECOND, () -> runOnceJobIsRunning(cluster, script));
-    }
   }
 }
