@@ -15,12 +15,12 @@ Rejected without an attempt: a timeout per log batch or task, which cannot tell 
 | Log, peer copies, standby copies (`FileLogDisk`, `OpenFile`) | `BlockingCall` |
 | Growth of the spill file | `BlockingCall`, or the heartbeat timeout once the event thread waits for the pool's monitor |
 | Shuffle files, and `file:` inputs, graphs, checkpoints and outputs (`FileStorage`, `AtomicOutput`, `LocatedInputStream`) | `BlockingCall` |
-| Calls to S3, HDFS and connectors | [Only the client's timeout](bug-slow-s3-evicts-workers.md) |
+| Calls to S3, HDFS and connectors | [`BlockingCall` or `NetworkFailures`](bug-hung-remote-storage.md) |
 | A peer's shuffle file | Two handshake timeouts, then the stages restart |
 | A log backlog, a job's cleanup, a cancelled attempt | They wait for the calls above |
 | Retries while storage is unavailable | `PAUSED` with the error |
 | Retries of a damaged file | Three attempts |
-| A page fault in the spill file; copies of a jar or of BVGraph properties in `java.io.tmpdir` | Not observed, unless the heartbeats stop |
+| A page fault in the spill file | Not observed, unless the heartbeats stop |
 
 **Tests.** `BlockedIoTest` (simulator), `BlockingCallTest`.
 

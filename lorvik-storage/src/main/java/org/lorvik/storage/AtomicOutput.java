@@ -42,9 +42,8 @@ public abstract class AtomicOutput extends StorageOutput {
       throw new InterruptedIOException("cannot write " + location + ": the thread is interrupted");
     }
     long byteCount = source.byteSize() + Math.min(writtenBytes, MAX_BUFFERED_BYTES);
-    try (var _ = BlockingCall.startCall(WRITE, location, byteCount)) {
-      StorageExceptions.runBackend("write", location, () -> appendContent(source));
-    }
+    BlockingCall.startCall(WRITE, location, byteCount)
+        .runBackend("write", () -> appendContent(source));
     writtenBytes += source.byteSize();
     state = State.OPEN;
   }
@@ -52,9 +51,7 @@ public abstract class AtomicOutput extends StorageOutput {
   @Override
   public final void commit() throws IOException {
     beginOperation();
-    try (var _ = BlockingCall.startCall(SYNC, location, writtenBytes)) {
-      StorageExceptions.runBackend("commit", location, this::publishContent);
-    }
+    BlockingCall.startCall(SYNC, location, writtenBytes).runBackend("commit", this::publishContent);
     state = State.CLOSED;
   }
 

@@ -1,23 +1,29 @@
 package org.lorvik.storage;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * An I/O call that has not returned. Its duration must depend only on its byte count, so a loop
  * over files or directory entries starts one call for each.
  *
- * <p>Only calls for {@code file:} locations are listed. The client of a remote backend has its own
- * timeouts, which observe the progress within a call.
+ * <p>The clients of S3 and HDFS have their own timeouts, which observe the progress within a call.
+ * Their calls are listed only as {@link NetworkFailures}.
  */
 public final class BlockingCall implements AutoCloseable {
   private static final Set<BlockingCall> pendingCalls = ConcurrentHashMap.newKeySet();
+  private static final NetworkFailures networkFailures =
+      new NetworkFailures(() -> System.nanoTime() / 1_000_000);
 
   private final Operation operation;
   private final String location;
   private final long offset;
   private final long byteCount;
+  private volatile String backendVerb = "";
+  private volatile int failureCount;
 
   /** What a call does. */
   public enum Operation {
@@ -45,15 +51,66 @@ public final class BlockingCall implements AutoCloseable {
   }
 
   private static BlockingCall registerCall(BlockingCall call) {
-    if (call.location.startsWith("file:")) {
-      pendingCalls.add(call);
-    }
+    pendingCalls.add(call);
     return call;
   }
 
   /** Returns the calls of all threads of this process. */
   public static List<BlockingCall> listPendingCalls() {
-    return List.copyOf(pendingCalls);
+    return Stream.concat(
+            pendingCalls.stream().filter(call -> !call.hasClientTimeout()),
+            networkFailures.listFailingCalls(pendingCalls).stream())
+        .toList();
+  }
+
+  /** Like {@link StorageExceptions#callBackend}, and then closes this call. */
+  <T> T callBackend(String verb, StorageExceptions.BackendCall<T> request) throws IOException {
+    backendVerb = verb;
+    try {
+      T result = StorageExceptions.callBackend(verb, location, request);
+      if (isRemote()) {
+        networkFailures.recordSuccess(this, verb);
+      }
+      return result;
+    } catch (IOException failure) {
+      if (isRemote()) {
+        networkFailures.recordFailure(this, verb, failure);
+      }
+      throw failure;
+    } finally {
+      close();
+    }
+  }
+
+  /** Like {@link #callBackend}, without a result. */
+  void runBackend(String verb, StorageExceptions.BackendAction action) throws IOException {
+    callBackend(
+        verb,
+        () -> {
+          action.run();
+          return true;
+        });
+  }
+
+  public boolean isRemote() {
+    return !location.startsWith("file:") && location.contains("://");
+  }
+
+  /** Returns how often this call and its retries have failed, or 0 if it is still running. */
+  public int getFailureCount() {
+    return failureCount;
+  }
+
+  public void setFailureCount(int failureCount) {
+    this.failureCount = failureCount;
+  }
+
+  String getBackendVerb() {
+    return backendVerb;
+  }
+
+  private boolean hasClientTimeout() {
+    return location.startsWith("s3:") || location.startsWith("hdfs:");
   }
 
   public Operation getOperation() {

@@ -27,12 +27,11 @@ final class LocatedInputStream extends FilterInputStream {
   @Override
   public int read(byte[] bytes, int offset, int length) throws IOException {
     Objects.checkFromIndexSize(offset, length, bytes.length);
-    try (var _ = BlockingCall.startRead(location, position, length)) {
-      int byteCount =
-          StorageExceptions.callBackend("read", location, () -> in.read(bytes, offset, length));
-      position += Math.max(0, byteCount);
-      return byteCount;
-    }
+    int byteCount =
+        BlockingCall.startRead(location, position, length)
+            .callBackend("read", () -> in.read(bytes, offset, length));
+    position += Math.max(0, byteCount);
+    return byteCount;
   }
 
   @Override

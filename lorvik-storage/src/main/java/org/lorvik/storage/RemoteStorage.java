@@ -52,7 +52,8 @@ public abstract class RemoteStorage implements Storage, Closeable {
 
   @Override
   public final Optional<FileStatus> getStatus(String location) throws IOException {
-    return callBackend("access", location, () -> fetchStatus(location));
+    return BlockingCall.startRead(location, 0, 0)
+        .callBackend("access", () -> fetchStatus(location));
   }
 
   @Override
@@ -72,20 +73,25 @@ public abstract class RemoteStorage implements Storage, Closeable {
   @Override
   public final InputStream openStream(String location, long offset) throws IOException {
     return new LocatedInputStream(
-        location, offset, callBackend("open", location, () -> openInput(location, offset)));
+        location,
+        offset,
+        BlockingCall.startRead(location, offset, 0)
+            .callBackend("open", () -> openInput(location, offset)));
   }
 
   @Override
   public final void readFully(String location, long offset, MemorySegment destination)
       throws IOException {
-    if (!callBackend("read", location, () -> readRange(location, offset, destination))) {
+    if (!BlockingCall.startRead(location, offset, destination.byteSize())
+        .callBackend("read", () -> readRange(location, offset, destination))) {
       throw createEndOfFileException(location, offset + destination.byteSize());
     }
   }
 
   @Override
   public final StorageOutput createFile(String location, Durability durability) throws IOException {
-    return callBackend("create", location, () -> openOutput(location));
+    return BlockingCall.startCall(BlockingCall.Operation.WRITE, location, 0)
+        .callBackend("create", () -> openOutput(location));
   }
 
   @Override

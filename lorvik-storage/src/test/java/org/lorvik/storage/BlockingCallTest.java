@@ -98,7 +98,7 @@ class BlockingCallTest {
 
   @Test
   void listsNoCallOfRemoteBackend() {
-    for (String location : List.of("s3://bucket/file", "hdfs://host/file", "gs://bucket/file")) {
+    for (String location : List.of("s3://bucket/file", "hdfs://host/file")) {
       try (var _ = BlockingCall.startCall(BlockingCall.Operation.WRITE, location, 1)) {
         assertThat(describeCalls(location)).isEmpty();
       }
@@ -133,5 +133,12 @@ class BlockingCallTest {
         .filter(call -> call.getLocation().equals(location))
         .map(call -> call.getOperation() + " " + call.getByteCount())
         .toList();
+  }
+
+  @Test
+  void listsReadOfConnector() {
+    try (var _ = BlockingCall.startRead("gs://bucket/file", 0, 1)) {
+      assertThat(describeCalls("gs://bucket/file")).containsExactly("READ 1");
+    }
   }
 }

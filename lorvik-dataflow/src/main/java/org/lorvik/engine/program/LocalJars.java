@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
 import java.util.jar.JarFile;
 import java.util.zip.CRC32;
@@ -14,13 +15,23 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.storage.BlockingCall;
+import org.lorvik.storage.BlockingCall.Operation;
 
 /** Opens jars from temporary files, so that their entries take no heap until they are read. */
 public final class LocalJars {
   private static final String FILE_PREFIX = "lorvik-jar-copy-";
   private static final String FILE_SUFFIX = ".tmp";
+  private static final int BUFFER_BYTES = 256 << 10;
 
   private LocalJars() {}
+
+  /**
+   * Returns the location that the {@link BlockingCall}s of all copies in {@code directory} have.
+   */
+  public static String getLocation(Path directory) {
+    return "file:" + directory.resolve(FILE_PREFIX + "*" + FILE_SUFFIX);
+  }
 
   /** Deletes the incomplete copies of killed processes. The caller has locked {@code directory}. */
   public static void deleteCopies(Path directory) throws IOException {
@@ -35,20 +46,31 @@ public final class LocalJars {
   static JarFile openCopy(InputStream content, Path directory) throws IOException {
     Path path = createTemporaryFile(directory);
     try {
-      try (OutputStream output = Files.newOutputStream(path)) {
-        content.transferTo(output);
+      long byteCount = 0;
+      for (byte[] bytes = content.readNBytes(BUFFER_BYTES);
+          bytes.length > 0;
+          bytes = content.readNBytes(BUFFER_BYTES)) {
+        byteCount += bytes.length;
+        try (var _ = BlockingCall.startCall(Operation.WRITE, getLocation(directory), byteCount)) {
+          Files.write(path, bytes, StandardOpenOption.APPEND);
+        }
       }
-      verifyEntries(path);
-      return new JarFile(path.toFile(), /* verify= */ false, ZipFile.OPEN_READ, Runtime.version());
+      try (var _ = BlockingCall.startCall(Operation.READ, getLocation(directory), byteCount)) {
+        verifyEntries(path);
+        return new JarFile(
+            path.toFile(), /* verify= */ false, ZipFile.OPEN_READ, Runtime.version());
+      }
     } catch (ZipException exception) {
       throw new JobFailedException("the jar is damaged: " + exception.getMessage(), exception);
     } finally {
-      Files.delete(path);
+      try (var _ = BlockingCall.startCall(Operation.DELETE, getLocation(directory), 0)) {
+        Files.delete(path);
+      }
     }
   }
 
   private static Path createTemporaryFile(Path directory) throws IOException {
-    try {
+    try (var _ = BlockingCall.startCall(Operation.WRITE, getLocation(directory), 0)) {
       return Files.createTempFile(Files.createDirectories(directory), FILE_PREFIX, FILE_SUFFIX);
     } catch (IOException exception) {
       // Unwrapped, it would be reported as a missing or forbidden file of the job.

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Properties;
 import org.lorvik.formats.EdgeSink;
+import org.lorvik.storage.BlockingCall;
 
 /** Streams a WebGraph BVGraph from storage through the library's decoder, as one split. */
 @SuppressWarnings("serial") // Never serialized.
@@ -20,6 +21,7 @@ final class BvGraphReader extends BVGraph {
   /** A compile-time constant, so using it does not load the library. */
   static final String EXTENSION = ".graph";
 
+  private static final String COPY_PREFIX = "lorvik-bvgraph";
   private static final String PROPERTIES_SUFFIX = ".properties";
 
   private BvGraphReader() {}
@@ -59,7 +61,15 @@ final class BvGraphReader extends BVGraph {
       throw file.createError(
           "expected the graphclass BVGraph in " + location + ", but found " + graphClass);
     }
-    Path copy = Files.createTempFile("lorvik-bvgraph", PROPERTIES_SUFFIX);
+    String copyLocation =
+        "file:" + Path.of(System.getProperty("java.io.tmpdir"), COPY_PREFIX).toAbsolutePath();
+    try (var _ = BlockingCall.startCall(BlockingCall.Operation.WRITE, copyLocation, 0)) {
+      loadCopy(location, properties);
+    }
+  }
+
+  private void loadCopy(String location, Properties properties) throws IOException {
+    Path copy = Files.createTempFile(COPY_PREFIX, PROPERTIES_SUFFIX);
     try {
       try (OutputStream output = Files.newOutputStream(copy)) {
         properties.store(output, null);

@@ -19,6 +19,8 @@ final class IoStalls {
 
   // Machines resume at different times when a storage server returns.
   private static final long EVICTION_DELAY_MILLIS = 15_000;
+  // The first of them may have started before an outage ended.
+  private static final int CONFIRMING_FAILURE_COUNT = 2;
   private static final long PROBE_INTERVAL_MILLIS = 2000;
 
   /** Its times are values of {@code overdue_ms}, which a pause of the leader does not advance. */
@@ -28,6 +30,8 @@ final class IoStalls {
     long nextProbeMillis;
     @Nullable WorkerInfo witness;
     long evictionMillis;
+    // A failing call needs a witness before and after the failures up to this count.
+    int requiredFailureCount;
 
     Stall(WorkerInfo worker, IoStall report) {
       this.worker = worker;
@@ -35,7 +39,18 @@ final class IoStalls {
     }
 
     String describeCall() {
-      return "is blocked in a call to %s %s".formatted(report.getOperation(), report.getLocation());
+      return (isBlocked() ? "is blocked in a call to " : "gets network errors in every attempt to ")
+          + report.getOperation()
+          + " "
+          + report.getLocation();
+    }
+
+    boolean isBlocked() {
+      return report.getFailureCount() == 0;
+    }
+
+    boolean awaitsFailures() {
+      return report.getFailureCount() < requiredFailureCount;
     }
   }
 
@@ -54,7 +69,7 @@ final class IoStalls {
   /** Describes a stall that no eviction has ended, or returns "". */
   String getPauseReason() {
     return stallsByIncarnation.values().stream()
-        .filter(stall -> stall.report.getOverdueMs() >= PAUSE_DELAY_MILLIS)
+        .filter(stall -> stall.isBlocked() && stall.report.getOverdueMs() >= PAUSE_DELAY_MILLIS)
         .map(stall -> "worker " + stall.worker.getId() + " " + stall.describeCall())
         .findFirst()
         .orElse("");
@@ -63,7 +78,7 @@ final class IoStalls {
   /** Returns whether a pending call has exceeded its timeout within the last {@code millis}. */
   boolean hasStallWithin(long millis) {
     return stallsByIncarnation.values().stream()
-        .anyMatch(stall -> stall.report.getOverdueMs() < millis);
+        .anyMatch(stall -> stall.isBlocked() && stall.report.getOverdueMs() < millis);
   }
 
   void recordHeartbeat(WorkerInfo worker, WorkerMessage heartbeat) {
@@ -83,7 +98,12 @@ final class IoStalls {
 
   void recordProbe(WorkerInfo witness, long stallId) {
     for (Stall stall : stallsByIncarnation.values()) {
-      if (stall.report.getId() == stallId && stall.witness == null) {
+      if (stall.report.getId() != stallId || stall.witness != null || stall.awaitsFailures()) {
+        continue;
+      }
+      if (!stall.isBlocked() && stall.requiredFailureCount == 0) {
+        stall.requiredFailureCount = stall.report.getFailureCount() + CONFIRMING_FAILURE_COUNT;
+      } else {
         stall.witness = witness;
         stall.evictionMillis = stall.report.getOverdueMs() + EVICTION_DELAY_MILLIS;
       }
@@ -98,7 +118,7 @@ final class IoStalls {
     long nowMillis = stall.report.getOverdueMs();
     if (stall.witness == null || !isHealthy(stall.witness)) {
       stall.witness = null;
-      if (nowMillis >= stall.nextProbeMillis) {
+      if (nowMillis >= stall.nextProbeMillis && !stall.awaitsFailures()) {
         stall.nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
         requestProbe(stall.report);
       }

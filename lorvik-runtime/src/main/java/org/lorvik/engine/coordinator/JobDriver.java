@@ -22,12 +22,12 @@ final class JobDriver {
   private final OutputClaimer claimer;
   private final ManifestPinner pinner;
   private final JobFinisher finisher;
+  private final ProgressMonitor progress;
   private final AccessFailures accessFailures;
   private @Nullable JobMaster master;
   private @Nullable StageDriver stages;
   private @Nullable EpochDriver epochs;
   private long lastUnblockedMillis;
-  private long lastProgressMillis;
 
   JobDriver(
       ActiveJob job,
@@ -43,7 +43,7 @@ final class JobDriver {
     this.messages = new JobMessages(context.getTerm(), cluster, job.getData());
     this.memory = new JobMemory(job, cluster, membership);
     this.lastUnblockedMillis = context.getNowMillis();
-    this.lastProgressMillis = lastUnblockedMillis;
+    this.progress = new ProgressMonitor(context, membership, messages);
     this.accessFailures = new AccessFailures(job, context, membership);
     this.claimer = new OutputClaimer(job, context, accessFailures);
     this.pinner = new ManifestPinner(job, context);
@@ -82,14 +82,25 @@ final class JobDriver {
     return messages.createEndMessage();
   }
 
+  /** Returns what the job has been waiting for unusually long, or "". */
+  String describeStall() {
+    return progress.describeStall(
+        job.isOutcomeProposed()
+            ? "the leader is publishing or deleting " + job.getData().getSpec().getOutputLocation()
+            : stages == null
+                ? "the leader is loading the program"
+                : "every worker is waiting for the leader or for another worker");
+  }
+
   int getCompletedTaskCount() {
     return stages == null ? 0 : stages.getCompletedTaskCount();
   }
 
   /** Starts whatever the current state allows. Safe to call at any time. */
   void advanceJob() {
+    progress.requestActivities();
     // Supersteps may continue while an upload is blocked.
-    boolean hasProgress = context.getNowMillis() - lastProgressMillis < IoStalls.PAUSE_DELAY_MILLIS;
+    boolean hasProgress = progress.getMillisSinceProgress() < IoStalls.PAUSE_DELAY_MILLIS;
     job.setStallReason(hasProgress ? "" : membership.getStallReason());
     boolean canProceed = claimer.advanceClaim();
     if (job.getData().hasOutcome()) {
@@ -155,13 +166,17 @@ final class JobDriver {
   }
 
   void handleMessage(WorkerInfo worker, WorkerMessage message) {
+    if (message.hasActivity()) {
+      progress.recordActivity(worker, message.getActivity());
+      return;
+    }
     Failure failure =
         message.hasTaskResult() ? message.getTaskResult().getFailure() : message.getFailure();
     if (failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
       claimer.checkClaim();
     }
     if (failure.equals(Failure.getDefaultInstance())) {
-      lastProgressMillis = context.getNowMillis();
+      progress.recordProgress();
       job.setStallReason("");
     }
     if (message.hasJobEnded()) {

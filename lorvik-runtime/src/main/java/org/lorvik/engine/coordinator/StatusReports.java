@@ -40,11 +40,12 @@ final class StatusReports {
     JobDataOrBuilder data = job.getData();
     JobDriver driver = jobs.findDriver(job);
     Stage stage = data.getStage();
+    String reason = data.getState().getReason();
     return JobStatus.newBuilder()
         .setId(data.getId())
         .setSpec(data.getSpec())
         .setState(data.getState().getState())
-        .setReason(data.getState().getReason())
+        .setReason(reason.isEmpty() && driver != null ? driver.describeStall() : reason)
         .setSuperstep(job.getCommittedSuperstep())
         .setCheckpointSuperstep(job.getCheckpointSuperstep())
         .putAllSummary(data.getSummaryMap())

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.log.LogDisk;
@@ -26,6 +27,9 @@ final class IoWatchdog {
   private static final long TIMEOUT_MILLIS = 30_000;
   // The timeout of a call grows by about 1 s per MB.
   private static final long MIN_BYTES_PER_MILLI = 1000;
+  // A connector may fetch several MB for a small read, over a link that many workers share.
+  private static final long CONNECTOR_TIMEOUT_MILLIS = 60_000;
+  private static final long CONNECTOR_MIN_BYTES_PER_MILLI = 20;
   private static final int PROBE_BUFFER_BYTES = 64 << 10;
   private static final long MAX_PROBE_WRITE_BYTES = 64 << 20;
 
@@ -41,8 +45,9 @@ final class IoWatchdog {
     this.resources = resources;
   }
 
+  /** Returns whether an overdue call blocks a thread. */
   boolean hasStall() {
-    return stalledCall != null;
+    return stalledCall != null && stalledCall.getFailureCount() == 0;
   }
 
   /**
@@ -59,9 +64,10 @@ final class IoWatchdog {
     IoStall stall = null;
     for (BlockingCall call : calls) {
       long remainingMillis =
-          remainingMillisByCall.computeIfAbsent(
-              call, _ -> TIMEOUT_MILLIS + call.getByteCount() / MIN_BYTES_PER_MILLI);
-      if (stalledCall == null && remainingMillis <= 0) {
+          remainingMillisByCall.computeIfAbsent(call, _ -> getTimeoutMillis(call));
+      // A failing call must not hide a blocked one.
+      if (remainingMillis <= 0
+          && (stalledCall == null || (!hasStall() && call.getFailureCount() == 0))) {
         LOGGER.warn("a call to {} {} does not return", getVerb(call), call.getLocation());
         stalledCall = call;
         stallId = scheduler.nextRandomLong();
@@ -104,8 +110,25 @@ final class IoWatchdog {
         .setIsLocal(resources.ioMonitor().isLocal(call.getLocation()))
         .setOffset(call.getOffset())
         .setByteCount(call.getByteCount())
+        .setFailureCount(call.getFailureCount())
         .setOverdueMs(overdueMillis)
         .build();
+  }
+
+  private static long getTimeoutMillis(BlockingCall call) {
+    if (call.getFailureCount() > 0) {
+      return TIMEOUT_MILLIS;
+    }
+    return call.isRemote()
+        ? CONNECTOR_TIMEOUT_MILLIS + call.getByteCount() / CONNECTOR_MIN_BYTES_PER_MILLI
+        : TIMEOUT_MILLIS + call.getByteCount() / MIN_BYTES_PER_MILLI;
+  }
+
+  /** Describes the oldest pending call for a job's status. */
+  Optional<String> describeOldestCall() {
+    return remainingMillisByCall.keySet().stream()
+        .findFirst()
+        .map(call -> "is in a call to " + getVerb(call) + " " + call.getLocation());
   }
 
   private static String getVerb(BlockingCall call) {
@@ -150,8 +173,8 @@ final class IoWatchdog {
   private static void probeWrite(Storage storage, IoStall stall) throws IOException {
     String location = stall.getLocation();
     String directory = location.substring(0, location.lastIndexOf('/'));
-    // The directory of a job that has ended must not be created again.
-    if (storage.getStatus(directory).isPresent()) {
+    // The directory of a job that has ended must not be created again. S3 has none.
+    if (location.startsWith("s3:") || storage.getStatus(directory).isPresent()) {
       String file = directory + "/" + TemporaryNames.createName();
       byte[] buffer = new byte[PROBE_BUFFER_BYTES];
       try (StorageOutput output = storage.createFile(file, Durability.DURABLE)) {

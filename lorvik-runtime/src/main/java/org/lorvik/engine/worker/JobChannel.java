@@ -1,5 +1,8 @@
 package org.lorvik.engine.worker;
 
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +19,8 @@ final class JobChannel {
   private final Scheduler scheduler;
   private final WorkerNetwork network;
   private volatile boolean isClosed;
-  private int pendingWorkCount;
+  private final Map<Scheduler.ExecutorKind, Integer> pendingWorkCounts =
+      new EnumMap<>(Scheduler.ExecutorKind.class);
   private @Nullable Runnable onIdle;
 
   JobChannel(
@@ -84,16 +88,16 @@ final class JobChannel {
       Callable<T> work,
       Consumer<T> onSuccess,
       Consumer<Throwable> onFailure) {
-    pendingWorkCount++;
+    pendingWorkCounts.merge(executorKind, 1, Integer::sum);
     Consumer<T> handleSuccess =
         result -> {
           onSuccess.accept(result);
-          finishWork();
+          finishWork(executorKind);
         };
     Consumer<Throwable> handleFailure =
         throwable -> {
           onFailure.accept(throwable);
-          finishWork();
+          finishWork(executorKind);
         };
     if (executorKind == Scheduler.ExecutorKind.COMPUTE) {
       scheduler.submitComputeWork(this, work, handleSuccess, handleFailure);
@@ -108,9 +112,23 @@ final class JobChannel {
     onIdle = callback;
   }
 
-  private void finishWork() {
+  /** Describes the pending background work for the job's status. */
+  Optional<String> describeWork() {
+    return pendingWorkCounts.keySet().stream()
+        .findFirst()
+        .map(
+            kind ->
+                switch (kind) {
+                  case COMPUTE -> "is loading or computing partitions";
+                  case LOG -> "is accessing its log";
+                  case CONCURRENT -> "is running a task or a storage transfer";
+                });
+  }
+
+  private void finishWork(Scheduler.ExecutorKind executorKind) {
+    pendingWorkCounts.computeIfPresent(executorKind, (_, count) -> count == 1 ? null : count - 1);
     Runnable callback = onIdle;
-    if (--pendingWorkCount == 0 && callback != null) {
+    if (pendingWorkCounts.isEmpty() && callback != null) {
       onIdle = null;
       callback.run();
     }

@@ -114,6 +114,7 @@ public final class Worker implements WorkerEvents {
     updateCounters(message);
     unacknowledgedHeartbeatCount = 0;
     switch (message.getTypeCase()) {
+      case REPORT_ACTIVITY -> reportActivity(message.getJobNumber());
       case HEARTBEAT -> {
         if (resources.storage() instanceof ReplicatedStorage storage) {
           storage.setUnreachableHosts(Set.copyOf(message.getUnreachableHostsList()));
@@ -377,6 +378,13 @@ public final class Worker implements WorkerEvents {
     } else {
       onResult.accept(true);
     }
+  }
+
+  private void reportActivity(long jobNumber) {
+    WorkerJob job = jobs.findJob(jobNumber);
+    String activity = job == null ? "" : job.describeActivity(watchdog.describeOldestCall());
+    network.sendToCoordinator(
+        WorkerMessage.newBuilder().setJobNumber(jobNumber).setActivity(activity).build());
   }
 
   private void probeIo(IoStall stall) {

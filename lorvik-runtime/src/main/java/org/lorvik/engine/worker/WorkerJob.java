@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.PeerBlockStore;
@@ -143,6 +144,14 @@ final class WorkerJob {
         standbyCopier.observeCommand(message);
       }
     }
+  }
+
+  /** Returns the most specific of {@code ioActivity}, the program's call and the pending work. */
+  String describeActivity(Optional<String> ioActivity) {
+    return ioActivity
+        .or(() -> program.findRunningCall().map(call -> "is in " + call))
+        .or(channel::describeWork)
+        .orElse("");
   }
 
   void cancelTasks() {

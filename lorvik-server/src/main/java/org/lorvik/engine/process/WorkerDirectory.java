@@ -29,9 +29,14 @@ record WorkerDirectory(Path root) {
 
   /** Returns the locations of the worker's own files. Storage may be mounted beside them. */
   List<String> listLocations() {
-    return Stream.of(
-            getLogDirectory(), getReplicaLogDirectory(), getShuffleDirectory(), getSpillPath())
-        .map(path -> "file:" + path)
+    return Stream.concat(
+            Stream.of(
+                    getLogDirectory(),
+                    getReplicaLogDirectory(),
+                    getShuffleDirectory(),
+                    getSpillPath())
+                .map(path -> "file:" + path),
+            Stream.of(LocalJars.getLocation(root)))
         .toList();
   }
 

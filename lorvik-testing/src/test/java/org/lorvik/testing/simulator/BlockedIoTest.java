@@ -173,6 +173,70 @@ class BlockedIoTest {
   }
 
   @Test
+  void statusNamesWorkerOfStalledSuperstep() {
+    List<JobStatus> lateStatuses = new ArrayList<>();
+    runFault(
+        JOB,
+        Work.SUPERSTEP,
+        cluster -> {
+          cluster
+              .workers
+              .getFirst()
+              .process
+              .blockExecutor(ExecutorKind.COMPUTE, 168 * SECOND, List::of);
+          cluster.queue.scheduleEvent(
+              165 * SECOND, () -> lateStatuses.addAll(getLeader(cluster).coordinator.listJobs()));
+        });
+
+    assertThat(statuses).extracting(JobStatus::getReason).containsOnly("");
+    assertThat(lateStatuses)
+        .filteredOn(status -> status.getState() == JobState.RUNNING)
+        .extracting(JobStatus::getReason)
+        .singleElement()
+        .asString()
+        .matches(
+            "no progress was reported for 2 min: worker w. is loading or computing partitions");
+  }
+
+  @Test
+  void jobCompletesWithoutWorkerWhoseRequestsKeepFailing() {
+    runFault(
+        JOB,
+        Work.SUPERSTEP,
+        cluster -> {
+          cluster.expectedEvictionCause = "network errors";
+          failRequests(cluster, 100 * SECOND, 100 * SECOND);
+        });
+
+    assertThat(statuses.get(95).getState()).isEqualTo(JobState.COMPLETED);
+  }
+
+  @Test
+  void slowRetryAfterFailuresIsNoStall() {
+    runFault(JOB, Work.SUPERSTEP, cluster -> failRequests(cluster, 45 * SECOND, DURATION));
+
+    assertWaitsWithoutPause();
+  }
+
+  /** The first worker's request fails every 10 s for {@code duration}, and its retry is slow. */
+  private static void failRequests(Cluster cluster, long duration, long blockDuration) {
+    long startTime = cluster.queue.getTime();
+    List<BlockingCall> calls = Work.SUPERSTEP.createCalls(0);
+    cluster
+        .workers
+        .getFirst()
+        .process
+        .blockExecutor(
+            ExecutorKind.COMPUTE,
+            blockDuration,
+            () -> {
+              long failingTime = Math.min(duration, cluster.queue.getTime() - startTime);
+              calls.getFirst().setFailureCount(1 + (int) (failingTime / (10 * SECOND)));
+              return calls;
+            });
+  }
+
+  @Test
   void callOfStarvedProcessIsNoStall() {
     runFault(
         JOB,
