@@ -19,6 +19,7 @@ import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
@@ -53,9 +54,7 @@ class BlockedIoTest {
     }
 
     List<BlockingCall> createCalls(long byteCount) {
-      try (BlockingCall call = BlockingCall.startCall(operation, location, byteCount)) {
-        return List.of(call);
-      }
+      return BlockedIoTest.createCalls(operation, location, byteCount);
     }
 
     void blockWorker(WorkerNode worker, long duration, long byteCount) {
@@ -66,6 +65,7 @@ class BlockedIoTest {
 
   // One per second of the fault.
   private final List<JobStatus> statuses = new ArrayList<>();
+  private long faultSeconds = DURATION / SECOND;
   private int lastMemberCount;
 
   @ParameterizedTest
@@ -200,6 +200,8 @@ class BlockedIoTest {
 
   @Test
   void jobCompletesWithoutWorkerWhoseRequestsKeepFailing() {
+    // This worker has no blocked call, so it rejoins at once, and the second job ends early too.
+    faultSeconds = 100;
     runFault(
         JOB,
         Work.SUPERSTEP,
@@ -216,6 +218,38 @@ class BlockedIoTest {
     runFault(JOB, Work.SUPERSTEP, cluster -> failRequests(cluster, 45 * SECOND, DURATION));
 
     assertWaitsWithoutPause();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 75, RUNNING", "2000000, 150, RUNNING", "0, 150, PAUSED"})
+  void connectorReadHasLongerTimeout(long byteCount, int callSeconds, JobState expectedState) {
+    Map<Long, List<BlockingCall>> callsByPeriod = new HashMap<>();
+    runFault(
+        JOB.withMinWorkers(3),
+        Work.SUPERSTEP,
+        cluster -> {
+          long startTime = cluster.queue.getTime();
+          Supplier<List<BlockingCall>> calls =
+              () ->
+                  callsByPeriod.computeIfAbsent(
+                      (cluster.queue.getTime() - startTime) / (callSeconds * SECOND),
+                      _ -> createCalls(Operation.READ, "gs://bucket/file", byteCount));
+          cluster.workers.getFirst().process.blockExecutor(ExecutorKind.COMPUTE, DURATION, calls);
+        });
+
+    assertThat(statuses.subList(0, 80))
+        .extracting(JobStatus::getState)
+        .containsOnly(JobState.RUNNING);
+    assertThat(statuses.subList(90, statuses.size()))
+        .extracting(JobStatus::getState)
+        .containsOnly(expectedState);
+  }
+
+  private static List<BlockingCall> createCalls(
+      Operation operation, String location, long byteCount) {
+    try (BlockingCall call = BlockingCall.startCall(operation, location, byteCount)) {
+      return List.of(call);
+    }
   }
 
   /** The first worker's request fails every 10 s for {@code duration}, and its retry is slow. */
@@ -354,12 +388,12 @@ class BlockedIoTest {
                   };
             });
     assertThat(result.eventCounts).containsEntry("COMPLETED", 2);
-    assertThat(statuses).hasSize((int) (DURATION / SECOND));
+    assertThat(statuses).hasSize((int) faultSeconds);
     return result;
   }
 
   private void scheduleSamples(Cluster cluster) {
-    for (long delay = 0; delay < DURATION; delay += SECOND) {
+    for (long delay = 0; delay < faultSeconds * SECOND; delay += SECOND) {
       cluster.queue.scheduleEvent(
           delay,
           () -> {
