@@ -10,17 +10,7 @@ and evicts the blocked worker only if that succeeds. Otherwise the job is `PAUSE
 
 Rejected without an attempt: a timeout per log batch or task, which cannot tell slow from hung; and counting workers without a stall as healthy, since an idle worker has none even if storage hangs for all.
 
-| A worker's wait | What ends it |
-|---|---|
-| Log, peer copies, standby copies (`FileLogDisk`, `OpenFile`) | `BlockingCall` |
-| Growth of the spill file | `BlockingCall`, or the heartbeat timeout once the event thread waits for the pool's monitor |
-| Shuffle files, and `file:` inputs, graphs, checkpoints and outputs (`FileStorage`, `AtomicOutput`, `LocatedInputStream`) | `BlockingCall` |
-| Calls to S3, HDFS and connectors | [`BlockingCall` or `NetworkFailures`](bug-hung-remote-storage.md) |
-| A peer's shuffle file | Two handshake timeouts, then the stages restart |
-| A log backlog, a job's cleanup, a cancelled attempt | They wait for the calls above |
-| Retries while storage is unavailable | `PAUSED` with the error |
-| Retries of a damaged file | Three attempts |
-| A page fault in the spill file | Not observed, unless the heartbeats stop |
+[blocking-calls.md](blocking-calls.md) lists what ends each wait.
 
 **Tests.** `BlockedIoTest` (simulator), `BlockingCallTest`.
 

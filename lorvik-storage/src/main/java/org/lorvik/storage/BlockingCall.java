@@ -2,6 +2,7 @@ package org.lorvik.storage;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -90,6 +91,15 @@ public final class BlockingCall implements AutoCloseable {
           action.run();
           return true;
         });
+  }
+
+  public String getVerb() {
+    return operation.name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns text such as "read file:/data". */
+  public String describeCall() {
+    return getVerb() + " " + location;
   }
 
   public boolean isRemote() {

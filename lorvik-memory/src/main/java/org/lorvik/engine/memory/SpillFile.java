@@ -31,6 +31,7 @@ import org.lorvik.storage.BlockingCall.Operation;
 final class SpillFile {
   private static final long MIN_REGION_BYTES = 32 << 20;
   private static final int ZERO_BYTES = 1 << 16;
+  private static final long PROBE_INTERVAL_MILLIS = 10_000;
 
   private final Path path;
   private final long limitBytes;
@@ -39,6 +40,7 @@ final class SpillFile {
   private final NavigableMap<Long, Long> regions = new TreeMap<>();
   private @Nullable FileChannel channel;
   private @Nullable Arena arena;
+  private @Nullable DiskProbe probe;
   private long fileSize;
   private long nextAddress;
   private long endAddress;
@@ -47,6 +49,11 @@ final class SpillFile {
   SpillFile(Path path, long limitBytes) {
     this.path = path;
     this.limitBytes = limitBytes;
+  }
+
+  /** The suffix keeps the name apart from other programs' files. */
+  static Path createUniquePath(Path path) {
+    return Path.of(path + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong()));
   }
 
   /** Returns the address of a block, followed by {@link NativeAllocator#PADDING_BYTES}. */
@@ -90,9 +97,11 @@ final class SpillFile {
       return;
     }
     try (FileChannel _ = channel;
-        Arena _ = arena) {
+        Arena _ = arena;
+        DiskProbe _ = probe) {
       channel = null;
       arena = null;
+      probe = null;
       freeAddressesByCapacity.clear();
       regions.clear();
       fileSize = 0;
@@ -125,11 +134,11 @@ final class SpillFile {
   private long appendRegion(long size) {
     try (var _ = BlockingCall.startCall(Operation.WRITE, "file:" + path, size)) {
       if (channel == null || arena == null) {
-        // The suffix keeps the name apart from other programs' files. Linux unlinks it at once.
-        Path uniquePath =
-            Path.of(path + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong()));
-        channel = FileChannel.open(uniquePath, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
+        // Linux unlinks it at once.
+        channel =
+            FileChannel.open(createUniquePath(path), CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
         arena = Arena.ofShared();
+        probe = new DiskProbe(path, PROBE_INTERVAL_MILLIS);
       }
       // A full disk must fail here, because a failed page fault would end the process.
       ByteBuffer zeros = ByteBuffer.allocate(ZERO_BYTES);

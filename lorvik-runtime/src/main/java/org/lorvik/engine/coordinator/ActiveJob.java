@@ -68,7 +68,7 @@ final class ActiveJob {
 
   /** Shows the job as paused while {@code reason} is not empty, unless it has another reason. */
   void setStallReason(String reason) {
-    if (!reason.equals(stallReason) && !isOutcomeProposed()) {
+    if (!reason.equals(stallReason)) {
       stallReason = reason;
       proposeVisibleState();
     }
@@ -76,7 +76,7 @@ final class ActiveJob {
 
   private void proposeVisibleState() {
     StateChanged state =
-        stallReason.isEmpty() || isOutcomeProposed() || requestedState.getState() == JobState.PAUSED
+        stallReason.isEmpty() || requestedState.getState() == JobState.PAUSED
             ? requestedState
             : StateChanged.newBuilder().setState(JobState.PAUSED).setReason(stallReason).build();
     if (!state.equals(proposedState)) {

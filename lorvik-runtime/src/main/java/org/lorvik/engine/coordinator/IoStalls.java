@@ -8,6 +8,7 @@ import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.IoStall;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.storage.Locations;
 
 /**
  * Evicts a worker whose I/O call does not return, once a witness has made the same call. An idle
@@ -49,6 +50,10 @@ final class IoStalls {
       return report.getFailureCount() == 0;
     }
 
+    boolean pausesJob() {
+      return isBlocked() && report.getOverdueMs() >= PAUSE_DELAY_MILLIS;
+    }
+
     boolean awaitsFailures() {
       return report.getFailureCount() < requiredFailureCount;
     }
@@ -69,10 +74,18 @@ final class IoStalls {
   /** Describes a stall that no eviction has ended, or returns "". */
   String getPauseReason() {
     return stallsByIncarnation.values().stream()
-        .filter(stall -> stall.isBlocked() && stall.report.getOverdueMs() >= PAUSE_DELAY_MILLIS)
+        .filter(Stall::pausesJob)
         .map(stall -> "worker " + stall.worker.getId() + " " + stall.describeCall())
         .findFirst()
         .orElse("");
+  }
+
+  /** Returns whether a call within {@code directory} has been overdue for the pause delay. */
+  boolean hasStallIn(String directory) {
+    return stallsByIncarnation.values().stream()
+        .anyMatch(
+            stall ->
+                stall.pausesJob() && Locations.isWithin(stall.report.getLocation(), directory));
   }
 
   /** Returns whether a pending call has exceeded its timeout within the last {@code millis}. */

@@ -11,6 +11,7 @@ import org.lorvik.engine.proto.JobData;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.storage.AbsentStorageException;
+import org.lorvik.storage.GuardedStorage;
 import org.lorvik.storage.ResolvedInput;
 import org.lorvik.storage.Storage;
 import org.slf4j.Logger;
@@ -28,6 +29,7 @@ final class JobDependencies {
   private final LeaderContext context;
   private List<Long> checkedJobNumbers = List.of();
   private Set<Integer> independentIndexes = Set.of();
+  private Set<String> skippedLocations = Set.of();
   private long expiryMillis;
   private boolean isChecking;
 
@@ -44,12 +46,19 @@ final class JobDependencies {
     if (jobNumbers.equals(checkedJobNumbers) && context.getNowMillis() < expiryMillis) {
       return independentIndexes;
     }
-    if (!isChecking) {
+    LeaderStalls.Guard guard =
+        context
+            .getStalls()
+            .createGuard(
+                queue.stream().map(job -> job.getData().getSpec().getOutputLocation()).toList());
+    // A check that hangs is repeated without the location of its overdue call.
+    if (!isChecking || !skippedLocations.containsAll(guard.locations())) {
       isChecking = true;
+      skippedLocations = guard.locations();
       List<JobData> jobs = queue.stream().map(ReplicatedJob::takeSnapshot).toList();
       context.submitWork(
           Scheduler.ExecutorKind.CONCURRENT,
-          () -> findIndependentIndexes(context.getStorage(), jobs),
+          () -> findIndependentIndexes(new GuardedStorage(context.getStorage(), guard), jobs),
           indexes -> finishCheck(jobNumbers, indexes),
           failure -> {
             LOGGER.warn("cannot compare the locations of the queued jobs", failure);

@@ -1,17 +1,24 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.ResolvedLocations;
 import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.GraphRequirements;
+import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 
 /** Takes a started job through its phases: stages, supersteps, and publication or cleanup. */
 final class JobDriver {
+  private static final long CLAIM_CHECK_INTERVAL_MILLIS = 10_000;
+
   private final ActiveJob job;
   private final LeaderContext context;
   private final ClusterState cluster;
@@ -28,6 +35,7 @@ final class JobDriver {
   private @Nullable StageDriver stages;
   private @Nullable EpochDriver epochs;
   private long lastUnblockedMillis;
+  private long nextClaimCheckMillis = Long.MIN_VALUE;
 
   JobDriver(
       ActiveJob job,
@@ -92,6 +100,12 @@ final class JobDriver {
                 : "every worker is waiting for the leader or for another worker");
   }
 
+  /** Returns whether the publication is paused, or has taken unusually long. */
+  boolean isPublicationStuck() {
+    return finisher.isPublicationPaused()
+        || (finisher.isPublishing() && !describeStall().isEmpty());
+  }
+
   int getCompletedTaskCount() {
     return stages == null ? 0 : stages.getCompletedTaskCount();
   }
@@ -99,9 +113,7 @@ final class JobDriver {
   /** Starts whatever the current state allows. Safe to call at any time. */
   void advanceJob() {
     progress.requestActivities();
-    // Supersteps may continue while an upload is blocked.
-    boolean hasProgress = progress.getMillisSinceProgress() < IoStalls.PAUSE_DELAY_MILLIS;
-    job.setStallReason(hasProgress ? "" : membership.getStallReason());
+    updateStallReason();
     boolean canProceed = claimer.advanceClaim();
     if (job.getData().hasOutcome()) {
       closeMaster();
@@ -144,6 +156,7 @@ final class JobDriver {
         : membership.getLiveCount() < job.getReplicated().getMinWorkerCount()
             || memory.lacksMemory()
             || !claimer.getAbsenceReason().isEmpty()
+            || (!hasRecentProgress() && !describeOutputStall().isEmpty())
             || (stages != null && stages.isBlockedByExits())
             || (epochs != null && epochs.isBlockedByExits());
   }
@@ -177,7 +190,7 @@ final class JobDriver {
     }
     if (failure.equals(Failure.getDefaultInstance())) {
       progress.recordProgress();
-      job.setStallReason("");
+      updateStallReason();
     }
     if (message.hasJobEnded()) {
       finisher.confirmStopped(worker.getIncarnation());
@@ -197,6 +210,43 @@ final class JobDriver {
     if (master != null) {
       master.close();
     }
+  }
+
+  private void updateStallReason() {
+    if (finisher.isPublishing()) {
+      job.setStallReason(describeOutputStall());
+    } else if (!job.isOutcomeProposed()) {
+      job.setStallReason(hasRecentProgress() ? "" : findStallReason());
+    }
+  }
+
+  /** Supersteps may continue while an upload is blocked. */
+  private boolean hasRecentProgress() {
+    return progress.getMillisSinceProgress() < IoStalls.PAUSE_DELAY_MILLIS;
+  }
+
+  private String findStallReason() {
+    if (context.getNowMillis() >= nextClaimCheckMillis
+        && membership.getIoStalls().hasStallIn(job.getData().getSpec().getOutputLocation())) {
+      nextClaimCheckMillis = context.getNowMillis() + CLAIM_CHECK_INTERVAL_MILLIS;
+      // The job yields its workers if this read hangs too, and resumes once it returns.
+      claimer.checkClaim();
+    }
+    JobSpec spec = job.getData().getSpec();
+    List<String> locations = new ArrayList<>(ResolvedLocations.listInputs(spec));
+    locations.add(spec.getOutputLocation());
+    locations.add(spec.getRun().getProgram().getJarLocation());
+    locations.add(job.getLocations().jobDirectory());
+    return Stream.concat(
+            Stream.of(membership.getStallReason()),
+            locations.stream().map(context.getStalls()::describeStall))
+        .filter(reason -> !reason.isEmpty())
+        .findFirst()
+        .orElse("");
+  }
+
+  private String describeOutputStall() {
+    return context.getStalls().describeStall(job.getData().getSpec().getOutputLocation());
   }
 
   private void loadProgram() {

@@ -50,9 +50,13 @@ final class JobFinisher {
     stoppingWorkers.remove(incarnation);
   }
 
+  boolean isPublishing() {
+    return phase == Phase.PUBLISHING;
+  }
+
   /** Returns whether the workers have stopped, and the publication waits for storage. */
   boolean isPublicationPaused() {
-    return phase == Phase.PUBLISHING && job.getData().getState().getState() == JobState.PAUSED;
+    return isPublishing() && job.getData().getState().getState() == JobState.PAUSED;
   }
 
   void advanceCleanup() {
@@ -111,13 +115,11 @@ final class JobFinisher {
     String stagingDirectory = job.getLocations().stagingDirectory();
     boolean isCompleted = finalState.getState() == JobState.COMPLETED;
     boolean deletesOutput = !isCompleted && job.getData().getClaim().getIsNewDirectory();
-    // A completed job's moves without tokens select the uploads that no leader committed.
-    Map<String, String> tokens =
-        isCompleted ? Map.of() : job.getData().getPublication().getMoveTokensMap();
+    // Moves without tokens select the uploads that no leader committed.
     List<PreparedMove> moves =
         job.getData().hasPublicationResult()
             ? OutputPublisher.listMoves(
-                OutputPublisher.listFileNames(job.getData().getOutcome().getOutput()), tokens)
+                OutputPublisher.listFileNames(job.getData().getOutcome().getOutput()), Map.of())
             : List.of();
     Callable<Boolean> deletion = StorageSweeper.prepareDeletion(context, job.getData());
     OutcomeFile outcomeFile = new OutcomeFile(context, job.getData());

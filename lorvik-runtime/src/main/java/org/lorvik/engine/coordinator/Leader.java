@@ -13,6 +13,8 @@ import org.lorvik.storage.Storage;
 
 /** One leadership: dispatches the workers' messages and drives the jobs. */
 final class Leader {
+  private static final String CANCELLATION_REASON = "cancelled by a client";
+
   private final LeaderContext context;
   private final Membership membership;
   private final HistoryArchive archive;
@@ -83,8 +85,13 @@ final class Leader {
     JobDriver driver = jobs.findDriver(job);
     ActiveJob handle = driver != null ? driver.getJob() : new ActiveJob(context, job);
     handle.decideOutcome(
-        JobState.CANCELLED, "cancelled by a client", OutputManifest.getDefaultInstance());
-    awaitCancellation(job, onDecided);
+        JobState.CANCELLED, CANCELLATION_REASON, OutputManifest.getDefaultInstance());
+    if (driver != null && driver.isPublicationStuck()) {
+      OutputPublisher.cancelPublication(
+          handle, CANCELLATION_REASON, () -> awaitCancellation(job, onDecided));
+    } else {
+      awaitCancellation(job, onDecided);
+    }
   }
 
   void handleMessage(long connectionId, WorkerMessage message) {
@@ -126,7 +133,8 @@ final class Leader {
 
   private void awaitCancellation(ReplicatedJob job, Runnable onDecided) {
     if (job.hasEnded()
-        || job.getData().getOutcome().getFinalState().getState() == JobState.COMPLETED) {
+        || (job.getData().getOutcome().getFinalState().getState() == JobState.COMPLETED
+            && job.getData().getPublicationResult().getState() != JobState.CANCELLED)) {
       onDecided.run();
     } else {
       context.scheduleCallback(10, () -> awaitCancellation(job, onDecided));
@@ -139,6 +147,7 @@ final class Leader {
   }
 
   void advanceJobs() {
+    context.getStalls().checkCalls(context.getNowMillis());
     registrar.finishDecidedJob();
     jobs.advanceJobs();
   }

@@ -26,6 +26,7 @@ final class LeaderContext {
   private final Scheduler scheduler;
   private final CoordinatorNetwork network;
   private final Storage storage;
+  private final LeaderStalls stalls;
   private final long term;
   private final long startWallClockMillis;
   private final Supplier<String> clusterName;
@@ -46,6 +47,7 @@ final class LeaderContext {
     this.scheduler = scheduler;
     this.network = network;
     this.storage = storage;
+    this.stalls = new LeaderStalls(network::listPendingCalls);
     this.term = term;
     this.startWallClockMillis = scheduler.getWallClockMillis();
     this.onChange = onChange;
@@ -61,6 +63,10 @@ final class LeaderContext {
 
   Storage getStorage() {
     return storage;
+  }
+
+  LeaderStalls getStalls() {
+    return stalls;
   }
 
   long getTerm() {

@@ -18,10 +18,12 @@ import org.lorvik.storage.Storage;
 
 /** Replicates the mount points of each job's locations, for a leader that starts without them. */
 final class MountRecorder {
+  private static final long MAX_WAIT_MILLIS = 2000;
+
   private final LeaderContext context;
   private final ClusterState cluster;
   private final Storage storage;
-  // Only the first job's links are being resolved, so a hung mount keeps at most one thread.
+  // The next job waits for the first one's links, until they may be on a hung mount.
   private final Queue<JobDataOrBuilder> unresolvedJobs = new ArrayDeque<>();
 
   MountRecorder(LeaderContext context, ClusterState cluster) {
@@ -66,16 +68,17 @@ final class MountRecorder {
   }
 
   private void resolveFirstJob() {
-    JobSpec spec = unresolvedJobs.element().getSpec();
+    JobDataOrBuilder job = unresolvedJobs.element();
+    JobSpec spec = job.getSpec();
+    context.scheduleCallback(MAX_WAIT_MILLIS, () -> resolveJobAfter(job));
     context.submitWork(
         Scheduler.ExecutorKind.CONCURRENT,
         () -> listMountPoints(resolveLocations(spec)),
-        this::finishFirstJob,
-        _ -> finishFirstJob(List.of()));
+        mountPoints -> finishJob(job, mountPoints),
+        _ -> resolveJobAfter(job));
   }
 
-  private void finishFirstJob(List<String> mountPoints) {
-    JobDataOrBuilder job = unresolvedJobs.remove();
+  private void finishJob(JobDataOrBuilder job, List<String> mountPoints) {
     if (!job.getMountPointsList().containsAll(mountPoints)) {
       context.proposeCommand(
           Command.newBuilder()
@@ -84,8 +87,15 @@ final class MountRecorder {
               .addAllMountPoints(mountPoints),
           () -> {});
     }
-    if (!unresolvedJobs.isEmpty()) {
-      resolveFirstJob();
+    resolveJobAfter(job);
+  }
+
+  private void resolveJobAfter(JobDataOrBuilder job) {
+    if (job.equals(unresolvedJobs.peek())) {
+      unresolvedJobs.remove();
+      if (!unresolvedJobs.isEmpty()) {
+        resolveFirstJob();
+      }
     }
   }
 

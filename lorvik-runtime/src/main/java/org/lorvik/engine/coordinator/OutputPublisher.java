@@ -60,6 +60,13 @@ final class OutputPublisher {
     return names;
   }
 
+  /** Has no effect once a leader may be moving {@code _SUCCESS}. */
+  static void cancelPublication(ActiveJob job, String reason, Runnable onApplied) {
+    StateChanged.Builder result =
+        StateChanged.newBuilder().setState(JobState.CANCELLED).setReason(reason);
+    job.proposeCommand(Command.newBuilder().setEndPublication(result), onApplied);
+  }
+
   static List<PreparedMove> listMoves(Collection<String> names, Map<String, String> tokens) {
     return names.stream()
         .map(name -> new PreparedMove(name, tokens.getOrDefault(name, "")))
@@ -74,6 +81,9 @@ final class OutputPublisher {
 
   /** Continues after the last committed step, until the job has a publication result. */
   void publishOutput() {
+    if (job.getData().hasPublicationResult()) {
+      return;
+    }
     if (!job.getData().hasPublication()) {
       runStep(
           () -> Command.newBuilder().setPreparePublication(prepareMoves()), this::publishOutput);
@@ -105,7 +115,7 @@ final class OutputPublisher {
           } else if (failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
             job.proposeState(JobState.PAUSED, FAILURE_PREFIX + failure.getMessage());
           }
-          return true;
+          return !job.getData().hasPublicationResult();
         });
   }
 

@@ -14,6 +14,7 @@ import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.TimeCategory;
+import org.lorvik.engine.protocol.MessageLimit;
 import org.lorvik.engine.protocol.Scheduler;
 
 /**
@@ -22,6 +23,9 @@ import org.lorvik.engine.protocol.Scheduler;
  */
 final class RecordSequence {
   private static final long MASTER_RETRY_DELAY_MILLIS = 2000;
+  // A worker sends all uncommitted records to a new leader in one message.
+  private static final int MAX_UNCOMMITTED_BYTES = MessageLimit.MAX_BYTES / 8;
+  private static final int MAX_UNCOMMITTED_COUNT = 1024;
 
   private final ActiveJob job;
   private final LeaderContext context;
@@ -96,7 +100,7 @@ final class RecordSequence {
    */
   boolean tryAppendRecord(List<ShardReport> reports, TimeCategory delayCause) {
     if (nextRecord == null) {
-      if (!isMasterCalled) {
+      if (!isMasterCalled && !isCommitAwaited()) {
         callMaster(reports);
       }
       return false;
@@ -139,6 +143,12 @@ final class RecordSequence {
   private SuperstepRecord getRecentRecord(int superstep) {
     SuperstepRecord proposed = proposedRecords.get(superstep);
     return proposed != null ? proposed : history.getRecord(superstep);
+  }
+
+  private boolean isCommitAwaited() {
+    return proposedRecords.size() >= MAX_UNCOMMITTED_COUNT
+        || proposedRecords.values().stream().mapToLong(SuperstepRecord::getSerializedSize).sum()
+            >= MAX_UNCOMMITTED_BYTES;
   }
 
   private void callMaster(List<ShardReport> reports) {

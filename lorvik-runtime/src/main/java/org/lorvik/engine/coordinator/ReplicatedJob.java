@@ -163,16 +163,22 @@ final class ReplicatedJob {
               data.hasPublication() ? data.getPublication() : command.getPreparePublication());
       case CONFIRM_MOVES ->
           data.getPublicationBuilder().setMovedFilesDigest(command.getConfirmMoves());
-      case END_PUBLICATION ->
-          data.setPublicationResult(
-              data.hasPublicationResult()
-                  ? data.getPublicationResult()
-                  : command.getEndPublication());
+      case END_PUBLICATION -> endPublication(command.getEndPublication());
       default -> {
         return false;
       }
     }
     return true;
+  }
+
+  private void endPublication(StateChanged result) {
+    // The leader of an earlier release moves _SUCCESS without confirming the other moves first.
+    boolean mayHaveSuccessFile =
+        !data.getHasMountRecords() || !data.getPublication().getMovedFilesDigest().isEmpty();
+    if (!data.hasPublicationResult()
+        && !(result.getState() == JobState.CANCELLED && mayHaveSuccessFile)) {
+      data.setPublicationResult(result);
+    }
   }
 
   void recordLostWorker(WorkerInfo worker, Command removal) {
@@ -195,11 +201,14 @@ final class ReplicatedJob {
                 ? data.getOutcome().getOutput().getTopValuesList()
                 : List.of())
         .setOutcome(data.getOutcome().toBuilder().clearOutput())
-        .clearPublication()
         .clearStage()
         .clearPreviousCheckpoint()
         .clearAdopters()
         .clearPeerCheckpoint();
+    // Otherwise each deletion of the job's claim must first abort the prepared moves.
+    if (finalState.getState() == JobState.COMPLETED) {
+      data.clearPublication();
+    }
     if (data.hasGraph()) {
       data.setGraph(
           data.getGraph().toBuilder()

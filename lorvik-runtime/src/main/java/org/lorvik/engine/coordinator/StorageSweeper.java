@@ -12,7 +12,9 @@ import java.util.concurrent.Callable;
 import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.OutputClaim;
 import org.lorvik.engine.proto.JobDataOrBuilder;
+import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.PreparedMove;
 import org.lorvik.storage.Storage;
 
 /**
@@ -22,7 +24,7 @@ import org.lorvik.storage.Storage;
 final class StorageSweeper {
   private static final long INTERVAL_MILLIS = 10_000;
   private static final int RECENT_JOB_COUNT = 8;
-  // A hung mount keeps each deletion's background thread.
+  // Deletions from before the last sweep don't count, since they may hang.
   private static final int MAX_DELETION_COUNT = 4;
   // The first sweep after a worker returns may precede the end of its writes.
   private static final int SWEEPS_PER_CHANGE = 2;
@@ -34,6 +36,7 @@ final class StorageSweeper {
   private final Map<ReplicatedJob, Integer> remainingSweepCounts = new HashMap<>();
   private final SequencedSet<ReplicatedJob> waitingJobs = new LinkedHashSet<>();
   private final Set<ReplicatedJob> runningDeletions = new HashSet<>();
+  private final Set<ReplicatedJob> recentDeletions = new HashSet<>();
   private long membershipVersion = -1;
   private long endedJobCount;
 
@@ -48,8 +51,17 @@ final class StorageSweeper {
     Storage storage = context.getStorage();
     JobLocations locations = context.getJobLocations(job);
     OutputClaim claim = context.getOutputClaim(job);
+    Map<String, String> tokens =
+        job.getPublicationResult().getState() == JobState.COMPLETED
+            ? Map.of()
+            : job.getPublication().getMoveTokensMap();
+    List<PreparedMove> moves = OutputPublisher.listMoves(tokens.keySet(), tokens);
     return () -> {
       try {
+        // A delayed request could otherwise add a file to the output of the next claimant.
+        if (!moves.isEmpty()) {
+          storage.abortMoves(locations.stagingDirectory(), claim.output(), moves);
+        }
         claim.releaseClaims();
       } finally {
         storage.deleteRecursively(locations.jobDirectory());
@@ -64,6 +76,7 @@ final class StorageSweeper {
 
   private void sweepJobs() {
     scheduleSweep();
+    recentDeletions.clear();
     List<ReplicatedJob> endedJobs =
         List.copyOf(cluster.getJobs()).reversed().stream()
             .filter(ReplicatedJob::hasEnded)
@@ -91,9 +104,10 @@ final class StorageSweeper {
   }
 
   private void startDeletions() {
-    while (runningDeletions.size() < MAX_DELETION_COUNT && !waitingJobs.isEmpty()) {
+    while (recentDeletions.size() < MAX_DELETION_COUNT && !waitingJobs.isEmpty()) {
       ReplicatedJob job = waitingJobs.removeFirst();
       runningDeletions.add(job);
+      recentDeletions.add(job);
       context.submitWork(
           Scheduler.ExecutorKind.CONCURRENT,
           prepareDeletion(context, job.getData()),
@@ -107,6 +121,7 @@ final class StorageSweeper {
 
   private void finishDeletion(ReplicatedJob job) {
     runningDeletions.remove(job);
+    recentDeletions.remove(job);
     startDeletions();
   }
 }

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
@@ -26,6 +27,9 @@ import org.slf4j.LoggerFactory;
 
 /** The real clock and threads of one state machine. Tasks submitted after closing are dropped. */
 public final class EventThread implements Scheduler, Executor, AutoCloseable {
+  /** A {@code concurrentThreadCount} with which no operation waits for another. */
+  public static final int UNLIMITED_THREAD_COUNT = Integer.MAX_VALUE;
+
   private static final int FAILURE_EXIT_CODE = 70;
   private static final long IDLE_THREAD_SECONDS = 5;
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
@@ -38,6 +42,7 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   }
 
   private final SecureRandom random = new SecureRandom();
+  private final int concurrentThreadCount;
   private final Consumer<Throwable> failureHandler;
   private final SequentialExecutor events = new SequentialExecutor();
   private final ScheduledThreadPoolExecutor executor =
@@ -62,6 +67,7 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
    * @param failureHandler receives the exceptions that escape on the event thread
    */
   public EventThread(int concurrentThreadCount, Consumer<Throwable> failureHandler) {
+    this.concurrentThreadCount = concurrentThreadCount;
     this.failureHandler = failureHandler;
     executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     executorsByKind.put(ExecutorKind.COMPUTE, createExecutor("compute", 1));
@@ -170,6 +176,15 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   }
 
   @Override
+  public void setBlockedThreadCount(int count) {
+    ThreadPoolExecutor pool = requireNonNull(executorsByKind.get(ExecutorKind.CONCURRENT));
+    int threadCount = Math.addExact(concurrentThreadCount, count);
+    // The queue is unbounded, so only the core size limits the threads.
+    pool.setMaximumPoolSize(Math.max(pool.getMaximumPoolSize(), threadCount));
+    pool.setCorePoolSize(threadCount);
+  }
+
+  @Override
   public void replaceComputeThread() {
     // A pool replaces a thread whose task throws, and keeps the order of its queue.
     getComputeExecutor()
@@ -222,14 +237,15 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   }
 
   private static ThreadPoolExecutor createExecutor(String name, int threadCount) {
+    boolean isUnlimited = threadCount == UNLIMITED_THREAD_COUNT;
     // A new core thread runs its first task before the queued ones, so a serial executor has none.
     ThreadPoolExecutor workExecutor =
         new ThreadPoolExecutor(
-            threadCount == 1 ? 0 : threadCount,
+            threadCount == 1 || isUnlimited ? 0 : threadCount,
             threadCount,
             IDLE_THREAD_SECONDS,
             SECONDS,
-            new LinkedBlockingQueue<>(),
+            isUnlimited ? new SynchronousQueue<>() : new LinkedBlockingQueue<>(),
             createThreadFactory(name),
             new ThreadPoolExecutor.DiscardPolicy());
     workExecutor.allowCoreThreadTimeOut(true);

@@ -1,9 +1,11 @@
 package org.lorvik.engine.protocol;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerInfo;
+import org.lorvik.storage.BlockingCall;
 
 /** A coordinator's log and connections. No method blocks or calls back before it returns. */
 public interface CoordinatorNetwork extends HostProber {
@@ -34,4 +36,7 @@ public interface CoordinatorNetwork extends HostProber {
 
   /** Reads the states of the worker's threads, and runs {@code onResult} on the event thread. */
   void probeProcess(WorkerInfo worker, Consumer<ProcessState> onResult);
+
+  /** Returns the I/O calls of this process that have not returned. */
+  List<BlockingCall> listPendingCalls();
 }

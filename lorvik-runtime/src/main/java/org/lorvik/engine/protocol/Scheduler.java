@@ -53,6 +53,9 @@ public interface Scheduler {
     return false;
   }
 
+  /** Lets the concurrent executor run as many operations as if {@code count} were not blocked. */
+  default void setBlockedThreadCount(int count) {}
+
   /** Runs later compute work on a new thread, which frees the old one's thread-local values. */
   default void replaceComputeThread() {}
 }

@@ -3,18 +3,20 @@ package org.lorvik.engine.worker;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.Locale;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.log.LogDisk;
 import org.lorvik.engine.proto.IoStall;
+import org.lorvik.engine.protocol.CallTimeouts;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.storage.BlockingCall;
 import org.lorvik.storage.Durability;
+import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.Storage;
 import org.lorvik.storage.StorageOutput;
 import org.lorvik.storage.TemporaryNames;
@@ -24,18 +26,13 @@ import org.slf4j.LoggerFactory;
 /** Finds this worker's I/O calls that do not return, and repeats those of other workers. */
 final class IoWatchdog {
   private static final Logger LOGGER = LoggerFactory.getLogger(IoWatchdog.class);
-  private static final long TIMEOUT_MILLIS = 30_000;
-  // The timeout of a call grows by about 1 s per MB.
-  private static final long MIN_BYTES_PER_MILLI = 1000;
-  // A connector may fetch several MB for a small read, over a link that many workers share.
-  private static final long CONNECTOR_TIMEOUT_MILLIS = 60_000;
-  private static final long CONNECTOR_MIN_BYTES_PER_MILLI = 20;
   private static final int PROBE_BUFFER_BYTES = 64 << 10;
   private static final long MAX_PROBE_WRITE_BYTES = 64 << 20;
 
   private final Scheduler scheduler;
   private final WorkerResources resources;
-  private final Map<BlockingCall, Long> remainingMillisByCall = new LinkedHashMap<>();
+  private final CallTimeouts timeouts = new CallTimeouts();
+  private final Set<BlockingCall> abandonedCalls = new HashSet<>();
   private @Nullable BlockingCall stalledCall;
   private long stallId;
   private boolean isProbing;
@@ -56,19 +53,22 @@ final class IoWatchdog {
    */
   @Nullable IoStall checkCalls(long intervalMillis) {
     Set<BlockingCall> calls = new LinkedHashSet<>(resources.ioMonitor().pendingCalls().get());
-    remainingMillisByCall.keySet().retainAll(calls);
-    remainingMillisByCall.replaceAll((_, millis) -> millis - intervalMillis);
+    if (abandonedCalls.retainAll(calls)) {
+      scheduler.setBlockedThreadCount(abandonedCalls.size());
+    }
+    calls.removeAll(abandonedCalls);
+    timeouts.updateCalls(calls, intervalMillis);
     if (!calls.contains(stalledCall)) {
       stalledCall = null;
     }
     IoStall stall = null;
-    for (BlockingCall call : calls) {
-      long remainingMillis =
-          remainingMillisByCall.computeIfAbsent(call, _ -> getTimeoutMillis(call));
+    for (Map.Entry<BlockingCall, Long> entry : timeouts.getRemainingMillisByCall().entrySet()) {
+      BlockingCall call = entry.getKey();
+      long remainingMillis = entry.getValue();
       // A failing call must not hide a blocked one.
       if (remainingMillis <= 0
           && (stalledCall == null || (!hasStall() && call.getFailureCount() == 0))) {
-        LOGGER.warn("a call to {} {} does not return", getVerb(call), call.getLocation());
+        LOGGER.warn("a call to {} does not return", call.describeCall());
         stalledCall = call;
         stallId = scheduler.nextRandomLong();
       }
@@ -77,6 +77,22 @@ final class IoWatchdog {
       }
     }
     return stall;
+  }
+
+  /**
+   * Stops reporting the pending calls in staging directories, and replaces their threads. Called
+   * when a job loses this worker: no other job waits for them, since they run concurrently.
+   */
+  void abandonOutputCalls() {
+    List<BlockingCall> calls =
+        resources.ioMonitor().pendingCalls().get().stream()
+            .filter(call -> FencedDirectories.findFence(call.getLocation()).isPresent())
+            .toList();
+    if (abandonedCalls.addAll(calls)) {
+      scheduler.setBlockedThreadCount(abandonedCalls.size());
+      // One of them may be the probe.
+      isProbing = false;
+    }
   }
 
   /** Runs {@code onSuccess} once this worker has done what another one is blocked in. */
@@ -104,7 +120,7 @@ final class IoWatchdog {
   private IoStall describeStall(BlockingCall call, long overdueMillis) {
     return IoStall.newBuilder()
         .setId(stallId)
-        .setOperation(getVerb(call))
+        .setOperation(call.getVerb())
         .setLocation(call.getLocation())
         .setIsRead(call.getOperation() == BlockingCall.Operation.READ)
         .setIsLocal(resources.ioMonitor().isLocal(call.getLocation()))
@@ -115,24 +131,11 @@ final class IoWatchdog {
         .build();
   }
 
-  private static long getTimeoutMillis(BlockingCall call) {
-    if (call.getFailureCount() > 0) {
-      return TIMEOUT_MILLIS;
-    }
-    return call.isRemote()
-        ? CONNECTOR_TIMEOUT_MILLIS + call.getByteCount() / CONNECTOR_MIN_BYTES_PER_MILLI
-        : TIMEOUT_MILLIS + call.getByteCount() / MIN_BYTES_PER_MILLI;
-  }
-
   /** Describes the oldest pending call for a job's status. */
   Optional<String> describeOldestCall() {
-    return remainingMillisByCall.keySet().stream()
+    return timeouts.getRemainingMillisByCall().keySet().stream()
         .findFirst()
-        .map(call -> "is in a call to " + getVerb(call) + " " + call.getLocation());
-  }
-
-  private static String getVerb(BlockingCall call) {
-    return call.getOperation().name().toLowerCase(Locale.ROOT);
+        .map(call -> "is in a call to " + call.describeCall());
   }
 
   private void runProbe(IoStall stall) throws IOException {

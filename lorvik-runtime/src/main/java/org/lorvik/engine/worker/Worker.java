@@ -179,6 +179,10 @@ public final class Worker implements WorkerEvents {
       return;
     }
     if (message.hasRunTask() || message.hasConfigure() || message.hasPreload()) {
+      WorkerJob previous = jobs.findActiveJob();
+      if (previous == null || previous.getJobNumber() != message.getJobNumber()) {
+        watchdog.abandonOutputCalls();
+      }
       jobs.activateJob(message.getJobNumber(), this::createJob);
       scheduleKeepalive();
     }

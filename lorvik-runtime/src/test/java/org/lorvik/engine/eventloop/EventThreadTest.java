@@ -7,12 +7,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.protocol.Scheduler.ExecutorKind;
 
 @Timeout(60)
@@ -144,6 +147,26 @@ class EventThreadTest {
 
     for (int index = 1; index <= 5; index++) {
       assertThat(events.take()).isEqualTo(index);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blockedWorkDelaysNoOtherWork(boolean isUnlimited) throws InterruptedException {
+    int blockedCount = 40;
+    CompletableFuture<Integer> result = new CompletableFuture<>();
+    try (EventThread thread =
+        new EventThread(isUnlimited ? EventThread.UNLIMITED_THREAD_COUNT : 2)) {
+      for (int index = 0; index < blockedCount; index++) {
+        thread.submitWork(Scheduler.ExecutorKind.CONCURRENT, result::get, _ -> {}, events::add);
+      }
+      thread.submitWork(
+          Scheduler.ExecutorKind.CONCURRENT, () -> result.complete(0), events::add, events::add);
+      if (!isUnlimited) {
+        thread.setBlockedThreadCount(blockedCount);
+      }
+
+      assertThat(events.poll(30, TimeUnit.SECONDS)).isEqualTo(true);
     }
   }
 }

@@ -57,6 +57,8 @@ final class ProgramAdmission {
 
   private void runCheck(ProgramSpec program, CompletableFuture<Optional<String>> result) {
     permits.acquireUninterruptibly();
+    // A read of the jar may hang, so the timeout releases the permit too.
+    var _ = result.thenRun(permits::release);
     try {
       if (!result.isDone()) {
         JobMaster master = masterFactory.apply(program);
@@ -68,7 +70,6 @@ final class ProgramAdmission {
     } catch (IOException exception) {
       LOGGER.warn("cannot check program {}: {}", program.getClassName(), exception.toString());
     } finally {
-      permits.release();
       result.complete(Optional.empty());
     }
   }

@@ -37,6 +37,7 @@ import org.lorvik.engine.protocol.ProcessState;
 import org.lorvik.engine.transport.ClusterSecret;
 import org.lorvik.engine.transport.Transport;
 import org.lorvik.engine.transport.WorkerConnections;
+import org.lorvik.storage.BlockingCall;
 import org.lorvik.storage.GuardedStorage;
 import org.lorvik.storage.RoutingStorage;
 import org.lorvik.storage.Storage;
@@ -44,7 +45,6 @@ import org.lorvik.storage.Storage;
 /** A running coordinator: its state machine, replicated log and worker port. */
 public final class CoordinatorProcess implements AutoCloseable {
   private static final int NETWORK_THREAD_COUNT = 4;
-  private static final int BACKGROUND_THREAD_COUNT = 16;
 
   private final ProcessResources resources;
   private final Storage storage;
@@ -68,12 +68,13 @@ public final class CoordinatorProcess implements AutoCloseable {
       resources.lockDirectory(options.dataDirectory());
       LocalJars.deleteCopies(options.dataDirectory());
       Storage storage = resources.addResource(new RoutingStorage());
-      // Storage calls may occupy all background threads.
       ExecutorService probeThread =
           resources.addResource(
               Executors.newSingleThreadExecutor(
                   Thread.ofPlatform().name("process-probe").daemon().factory()));
-      EventThread eventThread = resources.addResource(new EventThread(BACKGROUND_THREAD_COUNT));
+      // A hung mount keeps a few threads per job, so with any limit it would stop all jobs.
+      EventThread eventThread =
+          resources.addResource(new EventThread(EventThread.UNLIMITED_THREAD_COUNT));
       Transport transport = resources.addResource(new Transport(secret, NETWORK_THREAD_COUNT));
       transport.setHeartbeatTimeout(options.heartbeatTimeoutMillis());
       // Raft has its own thread, so that its heartbeats never wait for the workers' traffic.
@@ -177,6 +178,11 @@ public final class CoordinatorProcess implements AutoCloseable {
     @Override
     public void proposeCommand(Command command, Runnable onApplied) {
       log.proposeCommand(command, onApplied);
+    }
+
+    @Override
+    public List<BlockingCall> listPendingCalls() {
+      return BlockingCall.listPendingCalls();
     }
 
     @Override

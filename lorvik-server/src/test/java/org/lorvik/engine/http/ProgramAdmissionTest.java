@@ -98,4 +98,22 @@ final class ProgramAdmissionTest {
     assertThat(new ProgramAdmission(_ -> master, LONG_TIMEOUT).checkProgram(PROGRAM).get())
         .isEmpty();
   }
+
+  @Test
+  void hungChecksBlockNoLaterCheck() throws Exception {
+    CompletableFuture<JobMaster> blockedMaster = new CompletableFuture<>();
+    AtomicInteger startCount = new AtomicInteger();
+    var admission =
+        new ProgramAdmission(
+            _ -> {
+              startCount.incrementAndGet();
+              return blockedMaster.join();
+            },
+            Duration.ofMillis(50));
+    while (startCount.get() < 5) {
+      assertThat(admission.checkProgram(PROGRAM).get()).isEmpty();
+    }
+    blockedMaster.complete(master);
+    assertThat(master.closed.get()).isTrue();
+  }
 }

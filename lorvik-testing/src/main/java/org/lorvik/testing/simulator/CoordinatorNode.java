@@ -1,6 +1,7 @@
 package org.lorvik.testing.simulator;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.lorvik.engine.coordinator.Coordinator;
@@ -12,6 +13,7 @@ import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.CoordinatorNetwork;
 import org.lorvik.engine.protocol.ProcessState;
+import org.lorvik.storage.BlockingCall;
 
 /** One coordinator process: the production state machine and its simulated connections. */
 final class CoordinatorNode implements CoordinatorNetwork {
@@ -79,6 +81,11 @@ final class CoordinatorNode implements CoordinatorNetwork {
   @Override
   public void proposeCommand(Command command, Runnable onApplied) {
     cluster.log.proposeCommand(this, command, onApplied);
+  }
+
+  @Override
+  public List<BlockingCall> listPendingCalls() {
+    return process.listPendingCalls();
   }
 
   @Override

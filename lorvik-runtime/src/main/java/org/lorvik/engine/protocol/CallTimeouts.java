@@ -1,0 +1,41 @@
+package org.lorvik.engine.protocol;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.lorvik.storage.BlockingCall;
+
+/** The time that each pending I/O call of a process has left. */
+public final class CallTimeouts {
+  private static final long TIMEOUT_MILLIS = 30_000;
+  // The timeout of a call grows by about 1 s per MB.
+  private static final long MIN_BYTES_PER_MILLI = 1000;
+  // A connector may fetch several MB for a small read, over a link that many workers share.
+  private static final long CONNECTOR_TIMEOUT_MILLIS = 60_000;
+  private static final long CONNECTOR_MIN_BYTES_PER_MILLI = 20;
+
+  private final Map<BlockingCall, Long> remainingMillisByCall = new LinkedHashMap<>();
+
+  /** Calls age by {@code intervalMillis}, so that a pause of the process does not count. */
+  public void updateCalls(Collection<BlockingCall> pendingCalls, long intervalMillis) {
+    remainingMillisByCall.keySet().retainAll(Set.copyOf(pendingCalls));
+    remainingMillisByCall.replaceAll((_, millis) -> millis - intervalMillis);
+    pendingCalls.forEach(call -> remainingMillisByCall.putIfAbsent(call, getTimeoutMillis(call)));
+  }
+
+  /** Returns a view, oldest call first. An overdue call has at most 0 ms. */
+  public Map<BlockingCall, Long> getRemainingMillisByCall() {
+    return Collections.unmodifiableMap(remainingMillisByCall);
+  }
+
+  private static long getTimeoutMillis(BlockingCall call) {
+    if (call.getFailureCount() > 0) {
+      return TIMEOUT_MILLIS;
+    }
+    return call.isRemote()
+        ? CONNECTOR_TIMEOUT_MILLIS + call.getByteCount() / CONNECTOR_MIN_BYTES_PER_MILLI
+        : TIMEOUT_MILLIS + call.getByteCount() / MIN_BYTES_PER_MILLI;
+  }
+}
