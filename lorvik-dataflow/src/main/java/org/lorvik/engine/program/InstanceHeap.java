@@ -24,12 +24,11 @@ public final class InstanceHeap {
 
   /**
    * Creates an instance. Unless that allocates little, passes its retained size to {@code
-   * listener}. Runs {@code onConstruction} before each call of the constructor.
+   * listener}. Runs {@code onSecondInstance} before it calls the constructor again.
    */
   public static ProgramClass.Instance createMeasuredInstance(
-      ProgramClass program, Runnable onConstruction, Consumer<ProgramHeap> listener) {
+      ProgramClass program, Runnable onSecondInstance, Consumer<ProgramHeap> listener) {
     long initialBytes = measureLiveBytes();
-    onConstruction.run();
     ProgramClass.Instance instance = program.createInstance();
     long firstBytes = measureLiveBytes() - initialBytes;
     if (firstBytes < MIN_MEASURED_BYTES) {
@@ -37,7 +36,7 @@ public final class InstanceHeap {
     }
     // Only a second instance shows how much of the first belongs to static fields.
     long instanceBytes;
-    onConstruction.run();
+    onSecondInstance.run();
     try {
       ProgramClass.Instance second = program.createInstance();
       try {

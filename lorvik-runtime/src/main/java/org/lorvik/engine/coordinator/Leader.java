@@ -15,6 +15,8 @@ import org.lorvik.storage.Storage;
 
 /** One leadership: dispatches the workers' messages and drives the jobs. */
 final class Leader {
+  private static final String CANCELLATION_REASON = "cancelled by a client";
+
   private final LeaderContext context;
   private final Membership membership;
   private final HistoryArchive archive;
@@ -94,8 +96,13 @@ final class Leader {
       return;
     }
     handle.decideOutcome(
-        JobState.CANCELLED, "cancelled by a client", OutputManifest.getDefaultInstance());
-    awaitCancellation(job, onDecided);
+        JobState.CANCELLED, CANCELLATION_REASON, OutputManifest.getDefaultInstance());
+    if (driver != null && driver.isPublicationStuck()) {
+      OutputPublisher.cancelPublication(
+          handle, CANCELLATION_REASON, () -> awaitCancellation(job, onDecided));
+    } else {
+      awaitCancellation(job, onDecided);
+    }
   }
 
   void handleMessage(long connectionId, WorkerMessage message) {
@@ -137,7 +144,8 @@ final class Leader {
 
   private void awaitCancellation(ReplicatedJob job, Runnable onDecided) {
     if (job.hasEnded()
-        || job.getData().getOutcome().getFinalState().getState() == JobState.COMPLETED) {
+        || (job.getData().getOutcome().getFinalState().getState() == JobState.COMPLETED
+            && job.getData().getPublicationResult().getState() != JobState.CANCELLED)) {
       onDecided.run();
     } else {
       context.scheduleCallback(10, () -> awaitCancellation(job, onDecided));
@@ -150,6 +158,7 @@ final class Leader {
   }
 
   void advanceJobs() {
+    context.getStalls().checkCalls(context.getNowMillis());
     registrar.finishDecidedJob();
     jobs.advanceJobs();
   }

@@ -5,13 +5,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.security.SecureRandom;
-import java.util.EnumMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
@@ -21,18 +27,32 @@ import org.slf4j.LoggerFactory;
 
 /** The real clock and threads of one state machine. Tasks submitted after closing are dropped. */
 public final class EventThread implements Scheduler, Executor, AutoCloseable {
+  /** A {@code concurrentThreadCount} with which no operation waits for another. */
+  public static final int UNLIMITED_THREAD_COUNT = Integer.MAX_VALUE;
+
   private static final int FAILURE_EXIT_CODE = 70;
   private static final long IDLE_THREAD_SECONDS = 5;
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
+  private record OwnedTask(Object owner, Runnable task) implements Runnable {
+    @Override
+    public void run() {
+      task.run();
+    }
+  }
+
   private final SecureRandom random = new SecureRandom();
+  private final int concurrentThreadCount;
   private final Consumer<Throwable> failureHandler;
   private final SequentialExecutor events = new SequentialExecutor();
   private final ScheduledThreadPoolExecutor executor =
       new ScheduledThreadPoolExecutor(
           1, createThreadFactory("event"), new ThreadPoolExecutor.DiscardPolicy());
-  private final Map<ExecutorKind, ThreadPoolExecutor> executorsByKind =
-      new EnumMap<>(ExecutorKind.class);
+  private final Map<ExecutorKind, ThreadPoolExecutor> executorsByKind = new ConcurrentHashMap<>();
+  private final Map<Object, Executor> isolatedExecutorsByOwner = new WeakHashMap<>();
+  private final Object computeLock = new Object();
+  // Guarded by computeLock.
+  private final Set<Object> runningOwners = new HashSet<>();
 
   /** An exception that escapes on the event thread halts the process. */
   public EventThread(int concurrentThreadCount) {
@@ -47,6 +67,7 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
    * @param failureHandler receives the exceptions that escape on the event thread
    */
   public EventThread(int concurrentThreadCount, Consumer<Throwable> failureHandler) {
+    this.concurrentThreadCount = concurrentThreadCount;
     this.failureHandler = failureHandler;
     executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     executorsByKind.put(ExecutorKind.COMPUTE, createExecutor("compute", 1));
@@ -111,21 +132,62 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
     // Events never block, so a serial executor runs its own completions and saves a thread switch.
     Executor completions = executorKind == ExecutorKind.CONCURRENT ? this : this::executeOnCaller;
     requireNonNull(executorsByKind.get(executorKind))
-        .execute(
-            () -> {
-              try {
-                T result = work.call();
-                completions.execute(() -> onSuccess.accept(result));
-              } catch (Throwable failure) {
-                completions.execute(() -> onFailure.accept(failure));
-              }
-            });
+        .execute(() -> completions.execute(runWork(work, onSuccess, onFailure)));
+  }
+
+  @Override
+  public <T> void submitComputeWork(
+      Object owner, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    Runnable task =
+        () -> {
+          synchronized (computeLock) {
+            runningOwners.add(owner);
+          }
+          Runnable completion = runWork(work, onSuccess, onFailure);
+          synchronized (computeLock) {
+            runningOwners.remove(owner);
+          }
+          executeOnCaller(completion);
+        };
+    isolatedExecutorsByOwner
+        .getOrDefault(owner, getComputeExecutor())
+        .execute(new OwnedTask(owner, task));
+  }
+
+  @Override
+  public boolean isolateComputeWork(Object owner) {
+    // The lock keeps the old thread from taking a task while the queue is divided.
+    synchronized (computeLock) {
+      if (!runningOwners.contains(owner) || isolatedExecutorsByOwner.containsKey(owner)) {
+        return false;
+      }
+      ThreadPoolExecutor isolated = getComputeExecutor();
+      ThreadPoolExecutor replacement = createExecutor("compute", 1);
+      List<Runnable> tasks = new ArrayList<>();
+      isolated.getQueue().drainTo(tasks);
+      for (Runnable task : tasks) {
+        boolean isOwned = task instanceof OwnedTask owned && owned.owner().equals(owner);
+        (isOwned ? isolated : replacement).execute(task);
+      }
+      isolatedExecutorsByOwner.put(owner, isolated);
+      executorsByKind.put(ExecutorKind.COMPUTE, replacement);
+      return true;
+    }
+  }
+
+  @Override
+  public void setBlockedThreadCount(int count) {
+    ThreadPoolExecutor pool = requireNonNull(executorsByKind.get(ExecutorKind.CONCURRENT));
+    int threadCount = Math.addExact(concurrentThreadCount, count);
+    // The queue is unbounded, so only the core size limits the threads.
+    pool.setMaximumPoolSize(Math.max(pool.getMaximumPoolSize(), threadCount));
+    pool.setCorePoolSize(threadCount);
   }
 
   @Override
   public void replaceComputeThread() {
     // A pool replaces a thread whose task throws, and keeps the order of its queue.
-    requireNonNull(executorsByKind.get(ExecutorKind.COMPUTE))
+    getComputeExecutor()
         .execute(
             () -> {
               Thread.currentThread().setUncaughtExceptionHandler((_, _) -> {});
@@ -148,6 +210,21 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
     }
   }
 
+  private ThreadPoolExecutor getComputeExecutor() {
+    return requireNonNull(executorsByKind.get(ExecutorKind.COMPUTE));
+  }
+
+  /** Returns the call of one of the callbacks. */
+  private static <T> Runnable runWork(
+      Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    try {
+      T result = work.call();
+      return () -> onSuccess.accept(result);
+    } catch (Throwable failure) {
+      return () -> onFailure.accept(failure);
+    }
+  }
+
   private void runEvent(Runnable event) {
     events.execute(
         () -> {
@@ -160,14 +237,15 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   }
 
   private static ThreadPoolExecutor createExecutor(String name, int threadCount) {
+    boolean isUnlimited = threadCount == UNLIMITED_THREAD_COUNT;
     // A new core thread runs its first task before the queued ones, so a serial executor has none.
     ThreadPoolExecutor workExecutor =
         new ThreadPoolExecutor(
-            threadCount == 1 ? 0 : threadCount,
+            threadCount == 1 || isUnlimited ? 0 : threadCount,
             threadCount,
             IDLE_THREAD_SECONDS,
             SECONDS,
-            new LinkedBlockingQueue<>(),
+            isUnlimited ? new SynchronousQueue<>() : new LinkedBlockingQueue<>(),
             createThreadFactory(name),
             new ThreadPoolExecutor.DiscardPolicy());
     workExecutor.allowCoreThreadTimeOut(true);

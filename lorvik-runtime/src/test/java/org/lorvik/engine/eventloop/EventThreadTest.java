@@ -7,12 +7,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.protocol.Scheduler.ExecutorKind;
 
 @Timeout(60)
@@ -124,6 +127,46 @@ class EventThreadTest {
 
     for (int index = 0; index < 300; index++) {
       assertThat(events.take()).isEqualTo(index);
+    }
+  }
+
+  @Test
+  void isolatedOwnerBlocksOnlyItsOwnWork() throws InterruptedException {
+    CompletableFuture<Integer> result = new CompletableFuture<>();
+    eventThread.submitComputeWork(
+        "blocked", () -> events.add(0) && events.add(result.join()), _ -> {}, events::add);
+    eventThread.submitComputeWork("blocked", () -> events.add(4), _ -> {}, events::add);
+    eventThread.submitComputeWork("next", () -> events.add(1), _ -> {}, events::add);
+    assertThat(events.take()).isEqualTo(0);
+
+    assertThat(eventThread.isolateComputeWork("next")).isFalse();
+    assertThat(eventThread.isolateComputeWork("blocked")).isTrue();
+    eventThread.submitComputeWork("blocked", () -> events.add(5), _ -> {}, events::add);
+    eventThread.submitComputeWork(
+        "next", () -> events.add(2), _ -> result.complete(3), events::add);
+
+    for (int index = 1; index <= 5; index++) {
+      assertThat(events.take()).isEqualTo(index);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blockedWorkDelaysNoOtherWork(boolean isUnlimited) throws InterruptedException {
+    int blockedCount = 40;
+    CompletableFuture<Integer> result = new CompletableFuture<>();
+    try (EventThread thread =
+        new EventThread(isUnlimited ? EventThread.UNLIMITED_THREAD_COUNT : 2)) {
+      for (int index = 0; index < blockedCount; index++) {
+        thread.submitWork(Scheduler.ExecutorKind.CONCURRENT, result::get, _ -> {}, events::add);
+      }
+      thread.submitWork(
+          Scheduler.ExecutorKind.CONCURRENT, () -> result.complete(0), events::add, events::add);
+      if (!isUnlimited) {
+        thread.setBlockedThreadCount(blockedCount);
+      }
+
+      assertThat(events.poll(30, TimeUnit.SECONDS)).isEqualTo(true);
     }
   }
 }
