@@ -3,10 +3,12 @@
 Needs root, unshare, nsenter and ip. For 12 s, w1's threads have the policy SCHED_IDLE and share one
 core with busy processes. They stay runnable. With --control, there are no busy processes.
 With --same-host, the starved worker is on the leader's host, where it is not evicted.
+With --after-pause, it was stopped for 1 s before.
 """
 
 import contextlib
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -56,6 +58,11 @@ def check_promise(is_control):
         graph = cluster.generate_graph(vertex_count=5000, edge_count=30_000)
         job_id = cluster.submit_pagerank("ranks", graph, 5000, min_superstep_ms=200)
         cluster.wait_for_superstep(job_id, 10)
+        if "--after-pause" in sys.argv:
+            cluster.processes["w1"].send_signal(signal.SIGSTOP)
+            time.sleep(1)
+            cluster.processes["w1"].send_signal(signal.SIGCONT)
+            cluster.wait_for_superstep(job_id, cluster.get_status(job_id)["superstep"] + 15)
         if is_control:
             time.sleep(STARVATION_SECONDS)
         else:

@@ -9,7 +9,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Distinguishes one silent worker that waits for the CPU or the disk from a stopped or deadlocked
  * one, by the states of its threads. The leader can read those only on its own host. Elsewhere, a
- * process counts as busy while its connection is open and its kernel answers.
+ * process counts as busy while its connection is open, and its kernel answers and has reported no
+ * stop.
  */
 final class BusyProcessDetector {
   /** A process in an infinite loop is busy too, so its silence may last only this many timeouts. */
@@ -72,8 +73,7 @@ final class BusyProcessDetector {
     if (wasBusy && lastWarningMillis < nowMillis - silenceMillis) {
       lastWarningMillis = nowMillis;
       LOGGER.warn(
-          "worker {} sent no heartbeat for {} ms, but its process is busy, or paused on another"
-              + " host",
+          "worker {} sent no heartbeat for {} ms, but its process is busy; the host is overloaded",
           worker.getId(),
           silenceMillis);
     }

@@ -6,6 +6,6 @@ public enum ProcessState {
   BUSY,
   /** The process is stopped, or all of its threads sleep. */
   IDLE,
-  /** The process is on another host, or in another container. */
+  /** The process is on another host, or in another container, and no stop was reported. */
   UNKNOWN
 }

@@ -90,6 +90,9 @@ public final class CoordinatorProcess implements AutoCloseable {
               transport,
               new InetSocketAddress(options.bindHost(), address.workerPort()),
               eventThread);
+      if (options.probesProcesses()) {
+        workers.listenForStops(worker -> findProcess(worker).isEmpty(), probeThread);
+      }
       Coordinator stateMachine =
           new Coordinator(
               new CoordinatorConfig(
@@ -171,6 +174,12 @@ public final class CoordinatorProcess implements AutoCloseable {
         + (Files.exists(namespace) ? " " + Files.readSymbolicLink(namespace) : "");
   }
 
+  /** Returns the worker's process if this host's /proc lists it. */
+  private static Optional<ProcessIdentity> findProcess(WorkerInfo worker) {
+    return ProcessIdentity.findProcess(worker.getPid())
+        .filter(process -> process.startTicks() == worker.getStartTicks());
+  }
+
   private record Network(
       ReplicatedLog log, WorkerConnections workers, Executor probeThread, Executor eventThread)
       implements CoordinatorNetwork {
@@ -209,10 +218,9 @@ public final class CoordinatorProcess implements AutoCloseable {
       probeThread.execute(
           () -> {
             ProcessState state =
-                ProcessIdentity.findProcess(worker.getPid())
-                    .filter(process -> process.startTicks() == worker.getStartTicks())
+                findProcess(worker)
                     .map(process -> process.isBusy() ? ProcessState.BUSY : ProcessState.IDLE)
-                    .orElse(ProcessState.UNKNOWN);
+                    .orElse(workers.isStopped(worker) ? ProcessState.IDLE : ProcessState.UNKNOWN);
             eventThread.execute(() -> onResult.accept(state));
           });
     }

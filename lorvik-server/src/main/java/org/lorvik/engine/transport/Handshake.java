@@ -11,7 +11,9 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.concurrent.Future;
 import java.security.MessageDigest;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +38,8 @@ final class Handshake extends ByteToMessageDecoder {
   private final boolean isServer;
   private final long timeoutMillis;
   private Runnable onAuthenticated;
-  private @Nullable Runnable onRpcAuthenticated;
+  private final Map<Transport.Protocol, Runnable> additionalProtocols =
+      new EnumMap<>(Transport.Protocol.class);
   private final byte[] localNonce;
   private byte @Nullable [] expectedServerProof;
   private @Nullable Future<?> timeout;
@@ -55,9 +58,11 @@ final class Handshake extends ByteToMessageDecoder {
     this.localNonce = secret.createNonce();
   }
 
-  /** Makes a server also accept a client of the RPC protocol, for which it runs {@code action}. */
-  void acceptRpcClient(Runnable action) {
-    onRpcAuthenticated = action;
+  /**
+   * Makes a server also accept a client of {@code clientProtocol}, and run {@code action} for it.
+   */
+  void acceptProtocol(Transport.Protocol clientProtocol, Runnable action) {
+    additionalProtocols.put(clientProtocol, action);
   }
 
   @Override
@@ -113,10 +118,13 @@ final class Handshake extends ByteToMessageDecoder {
     }
     byte[] clientNonce = readBytes(input, NONCE_BYTES);
     byte[] proof = readBytes(input, DIGEST_BYTES);
-    if (onRpcAuthenticated != null && !isClientProof(proof, clientNonce)) {
-      protocol = Transport.Protocol.RPC;
-      onAuthenticated = onRpcAuthenticated;
-    }
+    additionalProtocols.forEach(
+        (candidate, action) -> {
+          if (!isClientProof(proof, clientNonce)) {
+            protocol = candidate;
+            onAuthenticated = action;
+          }
+        });
     if (!isClientProof(proof, clientNonce)) {
       sendBytes(context, Unpooled.wrappedBuffer(new byte[DIGEST_BYTES]));
       throw new CorruptedFrameException("the client has a different cluster secret or TLS setting");

@@ -31,6 +31,10 @@ final class ResetDetector extends ChannelInboundHandlerAdapter {
     return isPeerRemote;
   }
 
+  boolean isClosedByPeer() {
+    return isClosedByPeer;
+  }
+
   boolean isReset() {
     return isPeerRemote && !isClosedByPeer;
   }

@@ -71,7 +71,8 @@ public final class ShuffleService implements ShuffleDisk {
             new LinkedBlockingQueue<>(),
             new DefaultThreadFactory("shuffle", true));
     executor.allowCoreThreadTimeOut(true);
-    transport.acceptRpcClients(
+    transport.acceptProtocol(
+        Transport.Protocol.RPC,
         channel ->
             RpcServer.receiveCalls(channel, executor, (_, request) -> serveRequest(request)));
   }

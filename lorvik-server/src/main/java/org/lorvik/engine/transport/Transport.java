@@ -28,11 +28,12 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +43,9 @@ public final class Transport implements AutoCloseable {
   enum Protocol {
     CONTROL,
     FRAMES,
-    RPC
+    RPC,
+    /** Has no data after the handshake; see {@link StopNotifier}. */
+    STOP_NOTIFICATION
   }
 
   /** The least time that sent bytes may stay unacknowledged, and that connecting may take. */
@@ -50,6 +53,9 @@ public final class Transport implements AutoCloseable {
 
   /** Releases the sockets and partial frames of a lost machine. Linux's default is two hours. */
   private static final int KEEPALIVE_IDLE_SECONDS = 600;
+
+  /** Keeps a connection without data in the tables of firewalls, some of which expire in 4 min. */
+  private static final int NOTIFICATION_KEEPALIVE_IDLE_SECONDS = 60;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Transport.class);
   private static final boolean USES_EPOLL = Epoll.isAvailable();
@@ -69,7 +75,7 @@ public final class Transport implements AutoCloseable {
   private final EventLoopGroup eventLoops;
   private final EventLoopGroup controlEventLoops = createEventLoops("control", 1);
   private volatile int networkTimeoutMillis = NETWORK_TIMEOUT_MILLIS;
-  private volatile @Nullable Consumer<Channel> onRpcClient;
+  private final Map<Protocol, Consumer<Channel>> additionalProtocols = new ConcurrentHashMap<>();
   private volatile long nextWarningNanos = System.nanoTime();
 
   public Transport(ClusterSecret secret, int threadCount) {
@@ -83,9 +89,11 @@ public final class Transport implements AutoCloseable {
         Math.clamp(timeoutMillis / 4 * 3, NETWORK_TIMEOUT_MILLIS, Integer.MAX_VALUE / 4);
   }
 
-  /** Makes every port also accept RPC clients, and passes their connections to {@code action}. */
-  void acceptRpcClients(Consumer<Channel> action) {
-    onRpcClient = action;
+  /**
+   * Makes every port also accept {@code protocol}, and passes those connections to {@code action}.
+   */
+  void acceptProtocol(Protocol protocol, Consumer<Channel> action) {
+    additionalProtocols.put(protocol, action);
   }
 
   /**
@@ -111,10 +119,9 @@ public final class Transport implements AutoCloseable {
                               true,
                               getHandshakeTimeoutMillis(),
                               onAccepted.apply(channel));
-                      Consumer<Channel> action = onRpcClient;
-                      if (action != null) {
-                        handshake.acceptRpcClient(() -> action.accept(channel));
-                      }
+                      additionalProtocols.forEach(
+                          (each, action) ->
+                              handshake.acceptProtocol(each, () -> action.accept(channel)));
                       return handshake;
                     }))
             .bind(address)
@@ -248,7 +255,13 @@ public final class Transport implements AutoCloseable {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         if (USES_EPOLL) {
-          channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+          channel
+              .config()
+              .setOption(
+                  EpollChannelOption.TCP_KEEPIDLE,
+                  protocol == Protocol.STOP_NOTIFICATION
+                      ? NOTIFICATION_KEEPALIVE_IDLE_SECONDS
+                      : KEEPALIVE_IDLE_SECONDS);
           channel
               .config()
               .setOption(EpollChannelOption.TCP_USER_TIMEOUT, getSendTimeoutMillis(protocol));

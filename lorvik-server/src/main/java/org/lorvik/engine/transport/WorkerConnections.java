@@ -9,9 +9,12 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -25,6 +28,9 @@ public final class WorkerConnections implements HostProber {
   private final Executor eventThread;
   private final AtomicLong lastConnectionId = new AtomicLong();
   private final Map<Long, Channel> channelsById = new HashMap<>();
+  // By incarnation, for the workers on open connections whose threads this process cannot read.
+  private final Map<Long, StopListener> stopListeners = new ConcurrentHashMap<>();
+  private volatile BiConsumer<WorkerInfo, Runnable> hiddenProcessFilter = (_, _) -> {};
 
   private @Nullable CoordinatorMessage lastMessage;
   private ByteBuf lastEncoding = Unpooled.EMPTY_BUFFER;
@@ -103,7 +109,35 @@ public final class WorkerConnections implements HostProber {
     LinkProber.startProbe(transport, worker, eventThread, onResult);
   }
 
+  /**
+   * Listens for the stops of each worker that registers, if {@code isHidden} accepts it. That may
+   * block, and runs on {@code executor}.
+   */
+  public void listenForStops(Predicate<WorkerInfo> isHidden, Executor executor) {
+    hiddenProcessFilter =
+        (worker, action) ->
+            executor.execute(
+                () -> {
+                  if (isHidden.test(worker)) {
+                    action.run();
+                  }
+                });
+  }
+
+  /** Returns whether the kernel of a hidden worker has reported its stop. Thread-safe. */
+  public boolean isStopped(WorkerInfo worker) {
+    StopListener listener = stopListeners.get(worker.getIncarnation());
+    return listener != null && listener.isStopped();
+  }
+
+  private void addStopListener(StopListener listener, Channel channel, WorkerInfo worker) {
+    stopListeners.put(worker.getIncarnation(), listener);
+    channel.closeFuture().addListener(_ -> stopListeners.remove(worker.getIncarnation(), listener));
+    listener.startListening(worker);
+  }
+
   private void onAuthenticated(Channel channel) {
+    var stopListener = new StopListener(transport, channel);
     long connectionId = lastConnectionId.incrementAndGet();
     eventThread.execute(
         () -> {
@@ -123,7 +157,10 @@ public final class WorkerConnections implements HostProber {
         bytes -> {
           WorkerMessage message = WorkerMessage.parseFrom(bytes);
           if (message.hasRegister()) {
-            closeClassifier.openIdleConnection(message.getRegister().getInfo());
+            WorkerInfo worker = message.getRegister().getInfo();
+            closeClassifier.openIdleConnection(worker);
+            hiddenProcessFilter.accept(
+                worker, () -> addStopListener(stopListener, channel, worker));
           }
           eventThread.execute(
               () -> {

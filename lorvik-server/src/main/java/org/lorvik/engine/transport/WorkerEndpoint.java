@@ -51,6 +51,7 @@ public final class WorkerEndpoint implements WorkerNetwork, AutoCloseable {
                 eventThread.execute(
                     () -> requireNonNull(events).onPeerUnreachable(incarnation, isTimeout)));
     inboundLinks = new InboundLinks(() -> LinkProtocol.getTickMillis(transport), System::nanoTime);
+    transport.acceptProtocol(Transport.Protocol.STOP_NOTIFICATION, StopNotifier::closeOnStop);
     port =
         transport.bindPort(
             bindAddress,

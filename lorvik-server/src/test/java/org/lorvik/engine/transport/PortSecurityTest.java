@@ -40,12 +40,15 @@ class PortSecurityTest {
   private final EventThread eventThread = new EventThread(1, failures::add);
   private final Transport transport;
   private final RecordingCoordinator leader = new RecordingCoordinator();
+  private final InetSocketAddress workerAddress = findFreeAddress();
   private final Map<Protocol, InetSocketAddress> addresses =
       Map.of(
           Protocol.CONTROL,
           findFreeAddress(),
           Protocol.FRAMES,
-          findFreeAddress(),
+          workerAddress,
+          Protocol.STOP_NOTIFICATION,
+          workerAddress,
           Protocol.RPC,
           findFreeAddress());
   private final RpcClient rpcClient;

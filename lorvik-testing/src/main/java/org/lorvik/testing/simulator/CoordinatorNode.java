@@ -125,7 +125,7 @@ final class CoordinatorNode implements CoordinatorNetwork {
   public void probeProcess(WorkerInfo worker, Consumer<ProcessState> onResult) {
     WorkerNode target = cluster.getWorker(worker);
     ProcessState state =
-        target.isProcessHidden
+        target.isProcessHidden && (target.process.isRunning() || target.process.isStarved())
             ? ProcessState.UNKNOWN
             : target.process.isStarved() ? ProcessState.BUSY : ProcessState.IDLE;
     process.scheduleAction(EventQueue.MILLISECOND, () -> onResult.accept(state));

@@ -78,14 +78,18 @@ class DeadHostTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"25, 27, 0", "40, 33, 1"})
-  void extendsTimeoutOfRemoteProcessWhoseHostAnswers(
-      int silentSeconds, int observedSeconds, int expectedEvictionCount) {
+  @CsvSource({"true, 25, 27, 0", "true, 40, 33, 1", "false, 25, 5, 1"})
+  void extendsTimeoutOfRemoteProcessOnlyIfItIsNotStopped(
+      boolean isStarved, int silentSeconds, int observedSeconds, int expectedEvictionCount) {
     Consumer<Cluster> fault =
         cluster -> {
           cluster.countEvent(Fault.PAUSE_WORKER.name());
           cluster.workers.getFirst().isProcessHidden = true;
-          cluster.workers.getFirst().process.pauseProcess(silentSeconds * SECOND);
+          if (isStarved) {
+            cluster.workers.getFirst().process.starveProcess(silentSeconds * SECOND);
+          } else {
+            cluster.workers.getFirst().process.pauseProcess(silentSeconds * SECOND);
+          }
         };
     assertThat(countEvictions(/* workerCount= */ 3, observedSeconds * SECOND, fault))
         .isEqualTo(expectedEvictionCount);
