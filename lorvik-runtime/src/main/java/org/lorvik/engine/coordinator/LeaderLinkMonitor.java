@@ -1,5 +1,6 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.lorvik.engine.coordinator.LinkProbes.Link;
@@ -29,6 +30,7 @@ final class LeaderLinkMonitor {
   private final Membership membership;
   private final LinkProbes probes;
   private final Map<Long, Fault> faults = new LinkedHashMap<>();
+  private final Map<Long, Long> lastReconnectionMillis = new HashMap<>();
 
   LeaderLinkMonitor(
       LeaderContext context,
@@ -43,6 +45,7 @@ final class LeaderLinkMonitor {
   }
 
   void recordReconnection(long incarnation) {
+    lastReconnectionMillis.put(incarnation, context.getNowMillis());
     Fault fault = faults.computeIfAbsent(incarnation, _ -> new Fault());
     if (fault.reconnectionCount++ == 0) {
       fault.startMillis = context.getNowMillis();
@@ -50,7 +53,12 @@ final class LeaderLinkMonitor {
     context.scheduleCallback(PROBE_DELAY_MILLIS, () -> checkWorker(incarnation));
   }
 
-  /** Called when a worker answers a probe, or is no longer a member. */
+  void removeWorker(long incarnation) {
+    lastReconnectionMillis.remove(incarnation);
+    clearFault(incarnation);
+  }
+
+  /** Called when a worker answers a probe. */
   void clearFault(long incarnation) {
     faults.remove(incarnation);
   }
@@ -80,23 +88,39 @@ final class LeaderLinkMonitor {
     probes.requestProbe(new Link(incarnation, Link.LEADER));
     if (fault.reconnectionCount >= MIN_RECONNECTION_COUNT
         && context.getNowMillis() - fault.startMillis >= GRACE_MILLIS) {
+      if (!affectsMajority() && haveMostReconnected(fault.startMillis)) {
+        // The leader's own outages may have cost these probes, so the count starts again.
+        clearFault(incarnation);
+        return;
+      }
       fault.isPersistent = true;
       fault.startMillis = context.getNowMillis();
       handlePersistentFault(worker);
     }
   }
 
+  private boolean haveMostReconnected(long startMillis) {
+    return 2 * lastReconnectionMillis.values().stream().filter(time -> time >= startMillis).count()
+        > membership.getLiveCount();
+  }
+
+  private long countFaults() {
+    return faults.values().stream()
+        .filter(fault -> fault.reconnectionCount >= MIN_RECONNECTION_COUNT)
+        .count();
+  }
+
+  private boolean affectsMajority() {
+    return 2 * countFaults() > membership.getLiveCount();
+  }
+
   /** If most workers have the fault, the leader's own network is the likelier cause. */
   private void handlePersistentFault(WorkerInfo worker) {
-    long faultCount =
-        faults.values().stream()
-            .filter(fault -> fault.reconnectionCount >= MIN_RECONNECTION_COUNT)
-            .count();
-    boolean affectsMajority = 2 * faultCount > membership.getLiveCount();
+    boolean affectsMajority = affectsMajority();
     if (!affectsMajority || !cluster.ownsShards(worker.getIncarnation())) {
       membership.getLinkQuarantine().excludeWorker(worker.getIncarnation(), describeFault(worker));
     }
-    if (affectsMajority && faultCount > 1) {
+    if (affectsMajority && countFaults() > 1) {
       network.yieldLeadership();
     }
   }

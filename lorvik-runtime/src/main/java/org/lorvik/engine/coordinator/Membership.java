@@ -411,7 +411,7 @@ final class Membership {
     members.remove(incarnation);
     hostDetector.removeWorker(incarnation);
     ioStalls.removeWorker(incarnation);
-    leaderLinks.clearFault(incarnation);
+    leaderLinks.removeWorker(incarnation);
     context.proposeCommand(
         Command.newBuilder()
             .setRemoveWorker(

@@ -104,6 +104,9 @@ final class WorkerNode implements WorkerNetwork {
     if (message.hasConfigure() && message.getTerm() == term) {
       process.epoch = Math.max(process.epoch, message.getEpoch());
     }
+    if (message.hasWelcome()) {
+      cluster.countEvent("welcome of " + getId());
+    }
     if (message.hasRunTask()) {
       countTask(message.getRunTask());
     }

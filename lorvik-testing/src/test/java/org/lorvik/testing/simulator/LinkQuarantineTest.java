@@ -66,6 +66,35 @@ class LinkQuarantineTest {
     assertThat(result.eventCounts).containsKey("COMPLETED");
   }
 
+  /** Each outage begins before the probe of the last worker, which reconnects after the others. */
+  @Test
+  void keepsWorkerWhoseProbesAreLostInRepeatedOutagesOfLeader() {
+    Cluster result =
+        runJob(
+            3,
+            cluster -> {
+              cluster.slowSupersteps();
+              runOnceJobIsRunning(cluster, _ -> isolateLeader(cluster, /* remainingCount= */ 12));
+            });
+    assertThat(result.eventCounts).containsKey("COMPLETED").doesNotContainKey(START_EVENT);
+  }
+
+  private static void isolateLeader(Cluster cluster, int remainingCount) {
+    int leaderHost = Objects.requireNonNull(cluster.log.findLeader()).host;
+    WorkerNode lastWorker = cluster.workers.getLast();
+    for (WorkerNode worker : cluster.workers) {
+      long duration = worker.equals(lastWorker) ? 4 * SECOND : 2 * SECOND;
+      cluster.links.blockLink(leaderHost, worker.host, duration);
+      worker.resetConnection();
+    }
+    if (remainingCount > 0) {
+      runAfterEvent(
+          cluster,
+          "welcome of " + lastWorker.getId(),
+          () -> isolateLeader(cluster, remainingCount - 1));
+    }
+  }
+
   private static void partitionWorkers(Cluster cluster, boolean rejectsFrames) {
     cluster.countEvent(Fault.BLOCK_PEER_LINK.name());
     for (WorkerNode source : cluster.workers.subList(0, 2)) {
