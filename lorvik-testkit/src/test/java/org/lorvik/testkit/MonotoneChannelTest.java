@@ -121,6 +121,37 @@ class MonotoneChannelTest {
     }
   }
 
+  /** A bitmap of the senders has one value for all of them. */
+  @Test
+  void largeFrontierWithDifferentValuesIsNotSentAsBitmap() {
+    LocalJob job = ScriptedProgram.createJob().setUndirected(true).setPartitionCount(8);
+    for (int source = 0; source < 8; source++) {
+      for (int target = source + 1; target < 8; target++) {
+        job.addEdge(source, target);
+      }
+    }
+
+    LocalResult result =
+        ScriptedProgram.runWith(
+            job::assertDeterministic,
+            schema -> {
+              var max = schema.addLongProperty("max");
+              var channel = schema.addMonotoneChannel("ids", createOptions(Combiner.MAX), max);
+              return vertex -> {
+                if (vertex.getSuperstep() == 0) {
+                  vertex.sendToNeighbors(channel, vertex.getId() + 1);
+                } else {
+                  vertex.setValue(max, vertex.getCombinedMessage(channel));
+                }
+                vertex.voteToHalt();
+              };
+            });
+
+    assertThat(result.getLongValues())
+        .hasSize(8)
+        .allSatisfy((id, value) -> assertThat(value).isEqualTo(id == 7 ? 7 : 8));
+  }
+
   @Test
   void superstepEndsAlthoughEagerMessagesKeepImproving() {
     LocalResult result =

@@ -12,17 +12,19 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
-import org.lorvik.engine.proto.RemoveWorker;
 import org.lorvik.engine.proto.WorkerInfo;
 
 /** The processes, network, log and storage of one simulation, and its observed membership. */
 final class Cluster {
   private static final int FIRST_WORKER_HOST = 5;
   private static final long SLOW_SUPERSTEP_DURATION = 144 * EventQueue.SECOND;
+  private static final long SLOW_REQUEST_DURATION = 100 * EventQueue.MILLISECOND;
+  private static final long SLOW_UPLOAD_DURATION = 90 * EventQueue.SECOND;
 
   final EventQueue queue;
   final Scenario scenario;
@@ -110,6 +112,29 @@ final class Cluster {
     maxSlowWorkDuration = 100 * SLOW_SUPERSTEP_DURATION;
   }
 
+  /** Makes each request to storage slow, and the upload of each checkpoint file take minutes. */
+  void slowStorage() {
+    storage.requestListener =
+        (methodName, location) -> {
+          boolean isUpload = methodName.equals("createFile") && location.contains("/checkpoint-");
+          Stream.concat(
+                  workers.stream().map(worker -> worker.process),
+                  coordinators.stream().map(member -> member.process))
+              .filter(SimulatedProcess::isWorking)
+              .forEach(
+                  process -> {
+                    long delay =
+                        process.extendResultDelay(
+                            isUpload ? SLOW_UPLOAD_DURATION : SLOW_REQUEST_DURATION);
+                    if (isUpload) {
+                      countEvent("slow upload");
+                      slowWorkEndTime = Math.max(slowWorkEndTime, queue.getTime() + delay);
+                    }
+                  });
+        };
+    maxSlowWorkDuration = 100 * SLOW_SUPERSTEP_DURATION;
+  }
+
   /** Returns whether {@code timeout} has passed since {@code startTime} and the last slow work. */
   boolean hasTimedOut(long startTime, long timeout) {
     long progressTime = Math.clamp(slowWorkEndTime, startTime, startTime + maxSlowWorkDuration);
@@ -150,7 +175,7 @@ final class Cluster {
       peakMemberCount = Math.max(peakMemberCount, members.size());
     } else if (command.hasRemoveWorker()) {
       members.remove(command.getRemoveWorker().getIncarnation());
-      checkEviction(command.getRemoveWorker());
+      new EvictionChecker(this).checkEviction(command.getRemoveWorker());
     } else if (command.hasCommitCheckpoint()) {
       boolean hasBase = command.getCommitCheckpoint().getManifest().hasBase();
       countEvent(hasBase ? "differential checkpoint" : "full checkpoint");
@@ -162,61 +187,8 @@ final class Cluster {
       countEvent(command.getTypeCase().name());
     }
     jobs.forEach(job -> job.observeCommand(command));
+    faults.observeCommand(command);
     faults.drawFault(command.hasDecideOutcome() || command.hasStartEpoch() ? 4 : 1);
-  }
-
-  /** Checks that a running worker is evicted only for a cause that some fault explains. */
-  private void checkEviction(RemoveWorker removal) {
-    String cause = removal.getCause();
-    if (workers.stream()
-        .noneMatch(
-            worker ->
-                worker.process.isAlive()
-                    && !(worker.isLeaving && cause.equals("the worker was stopped"))
-                    && worker.incarnation == removal.getIncarnation())) {
-      return;
-    }
-    List<Fault> explanations;
-    if (cause.startsWith("no heartbeat")) {
-      explanations =
-          List.of(
-              Fault.PAUSE_WORKER,
-              Fault.ISOLATE_WORKER,
-              Fault.ISOLATE_COORDINATOR,
-              Fault.POWER_OFF_WORKER);
-    } else if (cause.contains("exchange frames")) {
-      explanations =
-          List.of(
-              Fault.BLOCK_PEER_LINK,
-              Fault.RESET_PEER_CONNECTION,
-              Fault.ISOLATE_WORKER,
-              Fault.POWER_OFF_WORKER);
-    } else if (cause.contains("simulated outage")) {
-      // Edge lists that a program did not declare are read during a superstep. A real worker blocks
-      // until storage returns, but simulated work cannot.
-      explanations = List.of(Fault.STORAGE_OUTAGE, Fault.HOLD_STORAGE_OUTAGE);
-      countEvent("eviction for storage");
-    } else if (expectedEvictionCause != null && cause.contains(expectedEvictionCause)) {
-      countEvent("expected eviction");
-      return;
-    } else if (cause.contains("that the leader can read")
-        // Host 0 is the coordinators'.
-        && !storage.hostsWithoutMount.contains(0)
-        && workers.stream()
-            .anyMatch(
-                worker ->
-                    worker.incarnation == removal.getIncarnation()
-                        && storage.hostsWithoutMount.contains(worker.host))) {
-      return;
-    } else if (cause.startsWith("not enough memory") && getEventCount("exhausted overdraft") > 0) {
-      return;
-    } else {
-      explanations = List.of();
-    }
-    checkThat(
-        explanations.stream().anyMatch(fault -> getEventCount(fault.name()) > 0),
-        Invariant.CONFINED_RECOVERY,
-        () -> "a healthy worker was evicted: " + cause);
   }
 
   /** Checks that the active job shows why it cannot proceed. */

@@ -65,7 +65,7 @@ final class ComputeHistory {
   ComputeHistory(Cluster cluster, Scenario.JobPlan plan, @Nullable JobResult expected) {
     this.cluster = cluster;
     this.plan = plan;
-    this.peerCheckpoints = new PeerCheckpointHistory(cluster);
+    this.peerCheckpoints = new PeerCheckpointHistory(cluster, plan.strategy());
     this.expected = expected;
     this.failingCall = plan.defect() == Scenario.Defect.THROWS ? findLastCall(expected) : null;
   }

@@ -2,6 +2,7 @@ package org.lorvik.testing.simulator;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.protocol.Scheduler;
 
 /** Injects faults just after protocol steps, so that they fall in every phase of a job. */
@@ -9,6 +10,8 @@ final class FaultInjector {
   private static final long MAX_FAULT_DURATION = 15 * EventQueue.SECOND;
   private static final long HOLD_DURATION = 60 * EventQueue.SECOND;
   private static final long PAUSE_CHECK_INTERVAL = 10 * EventQueue.SECOND;
+  // One more would be the evidence for a program that ends its workers; see RepeatedExits.
+  private static final int MAX_PROMPT_EXIT_COUNT = 4;
 
   private final Cluster cluster;
   private final EventQueue queue;
@@ -17,6 +20,9 @@ final class FaultInjector {
   private long endTime;
   private long restartBlockEndTime;
   private boolean isHolding;
+  // The epochs since the last new superstep in which a worker has exited.
+  private int exitEpochCount;
+  private boolean hasEpochExit;
 
   FaultInjector(Cluster cluster) {
     this.cluster = cluster;
@@ -33,12 +39,26 @@ final class FaultInjector {
     remainingCount = 0;
   }
 
+  void observeCommand(Command command) {
+    if (command.hasAppendRecord() || command.hasDecideOutcome()) {
+      exitEpochCount = 0;
+    } else if (command.hasStartEpoch()) {
+      hasEpochExit = false;
+    } else if (command.getRemoveWorker().getHasExited() && !hasEpochExit) {
+      hasEpochExit = true;
+      exitEpochCount++;
+    }
+  }
+
   void drawFault(int weight) {
     if (remainingCount > 0 && queue.drawBoolean(weight * cluster.scenario.faultProbability())) {
       remainingCount--;
       Fault fault = queue.drawElement(cluster.scenario.faultWeights());
-      queue.scheduleEvent(
-          queue.drawDuration(10, 30 * EventQueue.MILLISECOND), () -> injectFault(fault));
+      long delay =
+          exitEpochCount < MAX_PROMPT_EXIT_COUNT
+              ? queue.drawDuration(10, 30 * EventQueue.MILLISECOND)
+              : queue.drawDuration(MAX_FAULT_DURATION, HOLD_DURATION);
+      queue.scheduleEvent(delay, () -> injectFault(fault));
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -48,6 +49,9 @@ final class FaultyStorage implements Storage {
 
   /** Runs before and after each request of a worker. */
   Runnable workerRequestListener = () -> {};
+
+  /** Receives the method's name and the location of each request. */
+  BiConsumer<String, String> requestListener = (_, _) -> {};
 
   /** The hosts whose requests have reached the mount point. */
   final Set<Integer> hostsWithoutMount = new TreeSet<>();
@@ -86,6 +90,7 @@ final class FaultyStorage implements Storage {
               throw error.get();
             }
           }
+          requestListener.accept(method.getName(), String.valueOf(arguments[0]));
           boolean isAbsent =
               arguments[0] instanceof String location && isUnmounted.test(host, location);
           if (isAbsent) {

@@ -1,6 +1,7 @@
 package org.lorvik.testing.simulator;
 
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The directed links between hosts. A blocked link delays its packets, as TCP retransmits them. */
 final class Links {
@@ -51,6 +52,12 @@ final class Links {
 
   boolean isRejected(int source, int target) {
     return queue.getTime() < rejectionEndTimes[source][target];
+  }
+
+  /** Returns whether either direction was blocked or rejected after {@code time}. */
+  boolean wasFaultyAfter(int first, int second, long time) {
+    return Stream.of(blockEndTimes, rejectionEndTimes)
+        .anyMatch(endTimes -> Math.max(endTimes[first][second], endTimes[second][first]) > time);
   }
 
   void isolateHost(int host, long duration, boolean blocksOutbound, boolean blocksInbound) {

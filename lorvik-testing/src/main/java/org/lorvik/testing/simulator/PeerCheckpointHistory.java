@@ -18,6 +18,7 @@ final class PeerCheckpointHistory {
   private static final int TOLERATED_LOSS_COUNT = 3;
 
   private final Cluster cluster;
+  private final RecoveryStrategy strategy;
   // The shards that the running recovery has restored from peers.
   private final Set<ShardAssignment> restoredShards = new HashSet<>();
   private Set<Long> holders = Set.of();
@@ -27,8 +28,9 @@ final class PeerCheckpointHistory {
   private int storageSuperstep = -1;
   private long epoch;
 
-  PeerCheckpointHistory(Cluster cluster) {
+  PeerCheckpointHistory(Cluster cluster, RecoveryStrategy strategy) {
     this.cluster = cluster;
+    this.strategy = strategy;
   }
 
   void observeCommit(Command command, List<ShardAssignment> shards) {
@@ -87,16 +89,13 @@ final class PeerCheckpointHistory {
     cluster.countEvent("discarded peer checkpoint");
     long lossCount =
         Stream.concat(holders.stream(), receivers.stream())
-                .distinct()
-                .filter(worker -> !owners.contains(worker))
-                .count()
-            + cluster.getEventCount(Fault.DAMAGE_COPIES.name());
+            .distinct()
+            .filter(worker -> !owners.contains(worker) || hasDamagedCopy(worker))
+            .count();
     checkThat(
         lossCount > Math.min(TOLERATED_LOSS_COUNT, holders.size() - 1)
             // That strategy also restores the live owners, whose own states the parity omits.
-            || cluster.scenario.jobs().stream()
-                .anyMatch(job -> job.strategy() == RecoveryStrategy.GLOBAL_ROLLBACK)
-            || cluster.getEventCount(Fault.DAMAGE_LOG.name()) > 0,
+            || strategy == RecoveryStrategy.GLOBAL_ROLLBACK,
         Invariant.CONFINED_RECOVERY,
         () ->
             "a peer checkpoint was discarded after "
@@ -104,6 +103,11 @@ final class PeerCheckpointHistory {
                 + " of "
                 + holders.size()
                 + " losses");
+  }
+
+  private boolean hasDamagedCopy(long incarnation) {
+    return cluster.workers.stream()
+        .anyMatch(worker -> worker.incarnation == incarnation && worker.disk.hasDamagedCopy);
   }
 
   private static Set<Long> collectOwners(List<ShardAssignment> shards) {

@@ -30,6 +30,9 @@ final class SimulatedLogDisk implements LogDisk {
   /** While this is set, only the message log can be written. */
   boolean refusesCopies;
 
+  /** Whether a file other than those of the message log was ever damaged. */
+  boolean hasDamagedCopy;
+
   /** Returns the number of files that are not deleted. */
   int getFileCount() {
     return files.size();
@@ -38,6 +41,7 @@ final class SimulatedLogDisk implements LogDisk {
   void damageFile(EventQueue queue) {
     if (!files.isEmpty()) {
       HeapFile file = queue.drawElement(files);
+      hasDamagedCopy |= !isLog(file.content);
       file.content = FaultyStorage.damageBytes(file.content, queue.random);
     }
   }
@@ -47,6 +51,7 @@ final class SimulatedLogDisk implements LogDisk {
     byte[] previousContent = new byte[0];
     for (HeapFile file : files) {
       if (!isLog(file.content)) {
+        hasDamagedCopy = true;
         byte[] content = file.content;
         file.content =
             switch (damage) {

@@ -92,6 +92,10 @@ final class SimulatedProcess implements Scheduler {
     pauseProcess(duration);
   }
 
+  boolean wasPausedAfter(long time) {
+    return pauseEndTime > time;
+  }
+
   boolean isStarved() {
     return isAlive && queue.getTime() < starvationEndTime;
   }
@@ -118,6 +122,12 @@ final class SimulatedProcess implements Scheduler {
   /** Delays the callback of the running work, as if that had blocked for {@code duration}. */
   void delayResult(long duration) {
     resultDelay = duration;
+  }
+
+  /** Adds to the delay of {@link #delayResult}, and returns the sum. */
+  long extendResultDelay(long duration) {
+    resultDelay += duration;
+    return resultDelay;
   }
 
   void killProcess() {

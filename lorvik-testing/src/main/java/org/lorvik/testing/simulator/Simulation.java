@@ -47,6 +47,9 @@ final class Simulation {
           if (seed % 97 == 96) {
             cluster.slowSupersteps();
           }
+          if (seed % 97 == 48) {
+            cluster.slowStorage();
+          }
           if (seed % 11 == 10) {
             cluster.splitImportTasks();
           }

@@ -1,0 +1,59 @@
+package org.lorvik.testing.simulator;
+
+import static org.lorvik.testing.simulator.Violation.checkThat;
+
+import java.util.stream.IntStream;
+import org.lorvik.engine.proto.RemoveWorker;
+
+/** Checks that a running worker is evicted only for a recent fault that affected that worker. */
+final class EvictionChecker {
+  // A worker needs time to find the leader again, and the eviction to be committed.
+  private static final long MAX_EVICTION_DELAY = 5 * EventQueue.SECOND;
+
+  private final Cluster cluster;
+
+  EvictionChecker(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  void checkEviction(RemoveWorker removal) {
+    for (WorkerNode worker : cluster.workers) {
+      if (worker.process.isAlive() && worker.incarnation == removal.getIncarnation()) {
+        checkThat(
+            isExplained(worker, removal.getCause()),
+            Invariant.CONFINED_RECOVERY,
+            () -> "the healthy worker " + worker.getId() + " was evicted: " + removal.getCause());
+      }
+    }
+  }
+
+  private boolean isExplained(WorkerNode worker, String cause) {
+    long startTime = Math.max(0, cluster.queue.getTime() - MAX_EVICTION_DELAY);
+    if (cause.equals("the worker was stopped") && worker.isLeaving) {
+      return true;
+    } else if (cause.startsWith("no heartbeat")) {
+      return worker.process.wasPausedAfter(startTime)
+          || IntStream.range(0, cluster.coordinators.size())
+              .anyMatch(host -> cluster.links.wasFaultyAfter(worker.host, host, startTime));
+    } else if (cause.contains("exchange frames")) {
+      return cluster.workers.stream()
+          .anyMatch(peer -> cluster.links.wasFaultyAfter(worker.host, peer.host, startTime));
+    } else if (cause.contains("simulated outage")) {
+      // Edge lists that a program did not declare are read during a superstep. A real worker blocks
+      // until storage returns, but simulated work cannot.
+      cluster.countEvent("eviction for storage");
+      return cluster.getEventCount(Fault.STORAGE_OUTAGE.name()) > 0
+          || cluster.getEventCount(Fault.HOLD_STORAGE_OUTAGE.name()) > 0;
+    } else if (cluster.expectedEvictionCause != null
+        && cause.contains(cluster.expectedEvictionCause)) {
+      cluster.countEvent("expected eviction");
+      return true;
+    } else if (cause.contains("that the leader can read")) {
+      // Host 0 is the coordinators'.
+      return !cluster.storage.hostsWithoutMount.contains(0)
+          && cluster.storage.hostsWithoutMount.contains(worker.host);
+    }
+    return cause.startsWith("not enough memory")
+        && cluster.getEventCount("exhausted overdraft") > 0;
+  }
+}
