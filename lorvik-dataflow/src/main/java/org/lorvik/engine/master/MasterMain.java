@@ -80,14 +80,18 @@ public final class MasterMain {
         finishCall(MasterReply.newBuilder().setHostError(String.valueOf(exception.getMessage())));
         return;
       }
-      Runnable startTimer = () -> startCall(
-          ProgramClass.describeConstructor(load.getProgram()),
-          ProgramClass.MAX_CONSTRUCTOR_SECONDS);
+      Runnable startTimer =
+          () ->
+              startCall(
+                  ProgramClass.describeConstructor(load.getProgram()),
+                  ProgramClass.MAX_CONSTRUCTOR_SECONDS);
       startTimer.run();
       GraphRequirements.Builder requirements = GraphRequirements.newBuilder();
       ProgramClass.Instance instance =
           InstanceHeap.createMeasuredInstance(
-              ProgramClass.load(load.getProgram(), loader), startTimer, requirements::setProgramHeap);
+              ProgramClass.load(load.getProgram(), loader),
+              startTimer,
+              requirements::setProgramHeap);
       finishCall(
           MasterReply.newBuilder()
               .setRequirements(

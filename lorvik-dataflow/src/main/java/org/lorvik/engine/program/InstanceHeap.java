@@ -1,7 +1,7 @@
 package org.lorvik.engine.program;
 
-import java.lang.management.MemoryType;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
 import java.lang.ref.Reference;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
@@ -65,7 +65,9 @@ public final class InstanceHeap {
   /** Throws unless this process's heap suffices for {@code threadCount} instances. */
   public static void checkCapacity(ProgramSpec spec, ProgramHeap heap, int threadCount) {
     long requiredBytes = heap.getSharedBytes() + threadCount * heap.getInstanceBytes();
-    long availableBytes = Math.min(Runtime.getRuntime().maxMemory() / 100 * MAX_HEAP_PERCENT, measureUsableBytes(heap));
+    long availableBytes =
+        Math.min(
+            Runtime.getRuntime().maxMemory() / 100 * MAX_HEAP_PERCENT, measureUsableBytes(heap));
     if (requiredBytes > availableBytes) {
       throw new MemoryLimitException(
           "not enough memory: %s retains %d bytes of heap per instance, so a worker with %d threads requires %d bytes, but %d bytes are available; use static fields for constants, lower --threads, or raise -Xmx in LORVIK_WORKER_JAVA_OPTIONS"

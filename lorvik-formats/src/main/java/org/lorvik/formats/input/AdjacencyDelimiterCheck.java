@@ -123,7 +123,11 @@ final class AdjacencyDelimiterCheck {
       startLine(idWithSpace, hasColon);
       return;
     }
-    if (targetCount == 0 && !isQuoted && end - start == 2 && (bytes[start] == '-' || bytes[start] == '=') && bytes[start + 1] == '>') {
+    if (targetCount == 0
+        && !isQuoted
+        && end - start == 2
+        && (bytes[start] == '-' || bytes[start] == '=')
+        && bytes[start + 1] == '>') {
       throw InvalidValueException.createAmbiguityError(
           "an arrow follows the vertex; remove it, or set the option delimiter if it is an id");
     }

@@ -41,9 +41,14 @@ final class DelimiterCheck {
     this.layout = layout;
     idColumns = layout.columns.listIdColumns();
     isCsv = options.getValue("format").equals("csv") || file.hasExtension("csv");
-    mayHaveUrlLists = options.hasStringIds() && !options.hasValue("delimiter") && !file.isAdjacency()
- // A header's singular name confirms one id per row.
- && (layout.header.isEmpty() || (layout.columns.target() != Columns.NONE && layout.header.get(layout.columns.target()).matches("(?i).*(s|list)")));
+    mayHaveUrlLists =
+        options.hasStringIds()
+            && !options.hasValue("delimiter")
+            && !file.isAdjacency()
+            // A header's singular name confirms one id per row.
+            && (layout.header.isEmpty()
+                || (layout.columns.target() != Columns.NONE
+                    && layout.header.get(layout.columns.target()).matches("(?i).*(s|list)")));
     isEnabled =
         !layout.delimiterSample.isEmpty()
             && layout.header.isEmpty()

@@ -30,7 +30,8 @@ final class RowCondition {
       Pattern.compile("[-+]?(\\d++\\.?+\\d*+|\\.\\d++)([eE][-+]?\\d{1,8})?");
   private static final Pattern PLAIN_NUMBER = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?");
   private static final Pattern NUMERIC_PREFIX = Pattern.compile("[-+.\\p{Sc}]*+\\d");
-  private static final Pattern TIMESTAMP = Pattern.compile("\\d{4}-\\d\\d-\\d\\d[T ](\\d\\d|\\d(?=:|\\z))");
+  private static final Pattern TIMESTAMP =
+      Pattern.compile("\\d{4}-\\d\\d-\\d\\d[T ](\\d\\d|\\d(?=:|\\z))");
   private static final int DATE_LENGTH = 10;
   private static final int MAX_CACHED_COUNT = 1024;
   private static final int MAX_CACHED_LENGTH = 64;
