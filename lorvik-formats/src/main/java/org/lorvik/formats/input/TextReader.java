@@ -267,6 +267,7 @@ final class TextReader {
     if (end < 0 || !LineBuffer.isTerminator(bytes[end])) {
       return false;
     }
+    delimiterCheck.checkTarget(bytes, targetStart, end);
     sourceIds.setValidString(sourceId, start, targetStart - 1);
     targetIds.setValidString(targetId, targetStart, end);
     edges.addEdge(sourceId, targetId, 1);
