@@ -32,6 +32,12 @@ final class RowCondition {
   private static final Pattern NUMERIC_PREFIX = Pattern.compile("[-+.\\p{Sc}]*+\\d");
   private static final Pattern TIMESTAMP =
       Pattern.compile("\\d{4}-\\d\\d-\\d\\d[T ](\\d\\d|\\d(?=:|\\z))");
+  private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+  // As in 15/01/2026, 2026-1-5, 15 Jan 2026 or "Thu, Jan 15, 2026".
+  private static final Pattern OTHER_DATE =
+      Pattern.compile(
+          "(?i)\\d{1,4}([-/.])\\d\\d?\\1\\d{1,4}(?![\\d.])|(\\p{L}++,? )?(\\d\\d?[-. ]++)?"
+              + "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\\p{L}*+[-., ]++\\d");
   private static final int DATE_LENGTH = 10;
   private static final int MAX_CACHED_COUNT = 1024;
   private static final int MAX_CACHED_LENGTH = 64;
@@ -143,7 +149,10 @@ final class RowCondition {
     String text = normalizeTimestamp(removeQuotes(literal));
     return getInfinitySign(literal) != 0
         ? value -> getInfinitySign(value) == getInfinitySign(literal)
-        : value -> normalizeTimestamp(value).equals(text);
+        : value -> {
+          checkDateFormat(value, text, /* isOrdered= */ false);
+          return normalizeTimestamp(value).equals(text);
+        };
   }
 
   /** A {@code literal} such as NO or 007 may be a code, so another spelling is ambiguous. */
@@ -186,10 +195,24 @@ final class RowCondition {
       if (resemblesNumber && NUMBER.matcher(value).matches()) {
         throw createQuotingError(value, literal, "a plain number");
       }
+      checkDateFormat(value, text, /* isOrdered= */ true);
       boolean isMissing =
           isWord ? value.isEmpty() || value.equals(TextIds.DATABASE_NULL) : isNull(value);
       return !isMissing && acceptsOrder.test(normalizeTimestamp(value).compareTo(text));
     };
+  }
+
+  /** Refuses a date that cannot be compared as text with the ISO date in {@code literalText}. */
+  private void checkDateFormat(String value, String literalText, boolean isOrdered) {
+    if (!hasStringIds
+        && literalText.startsWith("-", "YYYY".length())
+        && ISO_DATE.matcher(literalText).lookingAt()
+        && !ISO_DATE.matcher(value).lookingAt()
+        && (OTHER_DATE.matcher(value).lookingAt() || (isOrdered && isNumber(value)))) {
+      throw InvalidValueException.createAmbiguityError(
+          "the filter compares '%s' in column '%s' with the date %s; write the column's dates as YYYY-MM-DD"
+              .formatted(InputReading.truncateValue(value), columnName, literalText));
+    }
   }
 
   /** Writes T and a two-digit hour after a date, so that all spellings compare equal. */

@@ -152,9 +152,7 @@ final class TableDetector {
     boolean hasExcelDelimiterLine =
         !lines.isEmpty() && lines.getFirst().text().strip().matches("sep=.?");
     int skippedCount = hasExcelDelimiterLine ? 1 : 0;
-    if (!file.isAdjacency()) {
-      skippedCount += TitleLines.countLines(file, lines.subList(skippedCount, lines.size()));
-    }
+    skippedCount += TitleLines.countLines(file, lines.subList(skippedCount, lines.size()));
     if (skippedCount > 0) {
       lines.subList(0, skippedCount).clear();
       layout.dataOffset = lines.isEmpty() ? Long.MAX_VALUE : lines.getFirst().offset();

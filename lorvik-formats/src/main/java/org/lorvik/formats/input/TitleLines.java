@@ -20,7 +20,9 @@ final class TitleLines {
     if (!file.options.hasValue("header") && !lines.isEmpty()) {
       checkNotFence(file, lines.getFirst());
     }
-    if (file.options.hasValue("skip_lines") || file.options.getValue("header").equals("false")) {
+    if (file.isAdjacency()
+        || file.options.hasValue("skip_lines")
+        || file.options.getValue("header").equals("false")) {
       return 0;
     }
     for (int index = 0; index < Math.min(lines.size(), MAX_LINE_COUNT); index++) {

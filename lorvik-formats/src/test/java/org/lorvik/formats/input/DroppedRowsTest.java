@@ -78,6 +78,8 @@ class DroppedRowsTest {
           c<2026-01-15T10:00 | 2026-01-15 9:05:00 | true
           c>'2026-01-15 9' | 2026-01-15T10:00:00 | true
           c=2026-01-15T09:00 | 2026-01-15 09:00 | true
+          c=2026-01-15     | 10.0.0.1          | false
+          c=2026-01-15     | v2                | false
           c='true'         | TRUE              | false
           """)
   void evaluatesConditions(String filter, String value, boolean expected) {
@@ -91,6 +93,16 @@ class DroppedRowsTest {
     assertThatThrownBy(
             () -> readText("src,dst,c\n1,2," + value, "max_bad_rows=9 filter=" + filter, 99))
         .hasMessageContaining("single quotes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"15/01/2026", "2026/01/15 9:05", "2026-1-5", "15.01.26", "15-Jan-2026"})
+  void refusesDateInAnotherFormat(String value) {
+    for (String filter : List.of("c>=2026-01-15", "c!=2026-01-15")) {
+      assertThatThrownBy(
+              () -> readText("src,dst,c\n1,2," + value, "max_bad_rows=9 filter=" + filter, 99))
+          .hasMessageContaining("YYYY-MM-DD");
+    }
   }
 
   @ParameterizedTest

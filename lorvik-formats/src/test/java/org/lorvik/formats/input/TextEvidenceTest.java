@@ -176,6 +176,7 @@ class TextEvidenceTest {
           s://a,s://b s://c / s://b,s://a ! several URLs ! delimiter=, ! s://a>s://b s://c s://b>s://a
           s://a\ts://b|s://c ! several URLs ! delimiter=tab ! s://a>s://b|s://c
           source\ttargets / s://a\ts://b s://c ! several URLs ! delimiter=tab ! s://a>s://b s://c
+          a.adj=>``` / a b ! Markdown ! header=false ! a>b
           a.adj=>a -> b c ! an arrow ! delimiter=whitespace ! a>-> a>b a>c
           a.adj=>a:b c / b:a ! colon ! id_type=string ! a:b>c
           a.adj=>a b,c / d a ! option delimiter ! delimiter=whitespace ! a>b,c d>a
