@@ -2,9 +2,11 @@ package org.lorvik.engine.coordinator;
 
 import java.util.List;
 import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.JobOutcome;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.OutputManifest;
+import org.lorvik.engine.proto.StateChanged;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.CoordinatorNetwork;
@@ -13,6 +15,8 @@ import org.lorvik.storage.Storage;
 
 /** One leadership: dispatches the workers' messages and drives the jobs. */
 final class Leader {
+  private static final String CANCELLATION_REASON = "cancelled by a client";
+
   private final LeaderContext context;
   private final Membership membership;
   private final HistoryArchive archive;
@@ -82,9 +86,23 @@ final class Leader {
   void cancelJob(ReplicatedJob job, Runnable onDecided) {
     JobDriver driver = jobs.findDriver(job);
     ActiveJob handle = driver != null ? driver.getJob() : new ActiveJob(context, job);
+    StateChanged state =
+        job.hasEnded() ? job.getData().getState() : job.getData().getOutcome().getFinalState();
+    if (state.getState() == JobState.CANCELLED) {
+      // This changes no state, but its mark covers a cancellation by an earlier leader.
+      handle.proposeCommand(
+          Command.newBuilder().setDecideOutcome(JobOutcome.newBuilder().setFinalState(state)),
+          () -> awaitCancellation(job, onDecided));
+      return;
+    }
     handle.decideOutcome(
-        JobState.CANCELLED, "cancelled by a client", OutputManifest.getDefaultInstance());
-    awaitCancellation(job, onDecided);
+        JobState.CANCELLED, CANCELLATION_REASON, OutputManifest.getDefaultInstance());
+    if (driver != null && driver.isPublicationStuck()) {
+      OutputPublisher.cancelPublication(
+          handle, CANCELLATION_REASON, () -> awaitCancellation(job, onDecided));
+    } else {
+      awaitCancellation(job, onDecided);
+    }
   }
 
   void handleMessage(long connectionId, WorkerMessage message) {
@@ -126,7 +144,8 @@ final class Leader {
 
   private void awaitCancellation(ReplicatedJob job, Runnable onDecided) {
     if (job.hasEnded()
-        || job.getData().getOutcome().getFinalState().getState() == JobState.COMPLETED) {
+        || (job.getData().getOutcome().getFinalState().getState() == JobState.COMPLETED
+            && job.getData().getPublicationResult().getState() != JobState.CANCELLED)) {
       onDecided.run();
     } else {
       context.scheduleCallback(10, () -> awaitCancellation(job, onDecided));
@@ -139,6 +158,7 @@ final class Leader {
   }
 
   void advanceJobs() {
+    context.getStalls().checkCalls(context.getNowMillis());
     registrar.finishDecidedJob();
     jobs.advanceJobs();
   }

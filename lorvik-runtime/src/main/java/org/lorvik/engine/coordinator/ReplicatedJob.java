@@ -141,7 +141,7 @@ final class ReplicatedJob {
       case DECIDE_OUTCOME -> data.setOutcome(command.getDecideOutcome());
       case FINISH_JOB -> {
         if (command.hasStoredOutcome()) {
-          data.setOutcome(command.getStoredOutcome());
+          data.clearSummary().setOutcome(command.getStoredOutcome());
         }
         finishJob(command.getFinishJob(), timeMs);
       }
@@ -155,7 +155,9 @@ final class ReplicatedJob {
   /** Returns whether {@code command} concerns the output. The first of each kind takes effect. */
   private boolean applyOutputCommand(Command command) {
     switch (command.getTypeCase()) {
-      case ADD_MOUNT_POINTS -> data.addAllMountPoints(command.getMountPointsList());
+      case ADD_MOUNT_POINTS ->
+          data.addAllMountPoints(command.getMountPointsList())
+              .setResolvedOutput(command.getResolvedOutput());
       case CLAIM_OUTPUT ->
           data.setClaim(data.hasClaim() ? data.getClaim() : command.getClaimOutput())
               .addAllMountPoints(command.getMountPointsList());
@@ -164,16 +166,22 @@ final class ReplicatedJob {
               data.hasPublication() ? data.getPublication() : command.getPreparePublication());
       case CONFIRM_MOVES ->
           data.getPublicationBuilder().setMovedFilesDigest(command.getConfirmMoves());
-      case END_PUBLICATION ->
-          data.setPublicationResult(
-              data.hasPublicationResult()
-                  ? data.getPublicationResult()
-                  : command.getEndPublication());
+      case END_PUBLICATION -> endPublication(command.getEndPublication());
       default -> {
         return false;
       }
     }
     return true;
+  }
+
+  private void endPublication(StateChanged result) {
+    // The leader of an earlier release moves _SUCCESS without confirming the other moves first.
+    boolean mayHaveSuccessFile =
+        !data.getHasMountRecords() || !data.getPublication().getMovedFilesDigest().isEmpty();
+    if (!data.hasPublicationResult()
+        && !(result.getState() == JobState.CANCELLED && mayHaveSuccessFile)) {
+      data.setPublicationResult(result);
+    }
   }
 
   void recordLostWorker(WorkerInfo worker, Command removal) {
@@ -188,20 +196,30 @@ final class ReplicatedJob {
                     .setCause(removal.getRemoveWorker().getCause())));
   }
 
+  /** Returns the outcome's summary with the program's, whose entries take precedence. */
+  Map<String, String> mergeSummaries() {
+    Map<String, String> summary = new TreeMap<>(data.getOutcome().getOutput().getSummaryMap());
+    summary.putAll(data.getSummaryMap());
+    return summary;
+  }
+
   /** Enters a terminal state, and drops what only a running job needs. */
   void finishJob(StateChanged finalState, long timeMs) {
-    data.putAllSummary(data.getOutcome().getOutput().getSummaryMap())
+    data.putAllSummary(mergeSummaries())
         .addAllTopValues(
             finalState.getState() == JobState.COMPLETED
                 ? data.getOutcome().getOutput().getTopValuesList()
                 : List.of())
         .setOutcome(data.getOutcome().toBuilder().clearOutput())
-        .clearPublication()
         .clearStage()
         .clearPreviousCheckpoint()
         .clearAdopters()
         .clearRecordSegmentEnds()
         .clearPeerCheckpoint();
+    // Otherwise each deletion of the job's claim must first abort the prepared moves.
+    if (finalState.getState() == JobState.COMPLETED) {
+      data.clearPublication();
+    }
     if (data.hasGraph()) {
       data.setGraph(
           data.getGraph().toBuilder()

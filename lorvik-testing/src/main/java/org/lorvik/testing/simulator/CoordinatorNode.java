@@ -1,6 +1,7 @@
 package org.lorvik.testing.simulator;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.lorvik.engine.coordinator.Coordinator;
@@ -12,6 +13,7 @@ import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.CoordinatorNetwork;
 import org.lorvik.engine.protocol.ProcessState;
+import org.lorvik.storage.BlockingCall;
 
 /** One coordinator process: the production state machine and its simulated connections. */
 final class CoordinatorNode implements CoordinatorNetwork {
@@ -82,6 +84,11 @@ final class CoordinatorNode implements CoordinatorNetwork {
   }
 
   @Override
+  public List<BlockingCall> listPendingCalls() {
+    return process.listPendingCalls();
+  }
+
+  @Override
   public void yieldLeadership() {
     cluster.queue.scheduleEvent(EventQueue.SECOND, () -> cluster.log.replaceLeader(this));
   }
@@ -129,7 +136,7 @@ final class CoordinatorNode implements CoordinatorNetwork {
   public void probeProcess(WorkerInfo worker, Consumer<ProcessState> onResult) {
     WorkerNode target = cluster.getWorker(worker);
     ProcessState state =
-        target.isProcessHidden
+        target.isProcessHidden && (target.process.isRunning() || target.process.isStarved())
             ? ProcessState.UNKNOWN
             : target.process.isStarved() ? ProcessState.BUSY : ProcessState.IDLE;
     process.scheduleAction(EventQueue.MILLISECOND, () -> onResult.accept(state));
