@@ -2,7 +2,7 @@
 
 Needs SeaweedFS. The proxy delays a worker's CompleteMultipartUpload of a staged output file, and the worker is
 paused. Another worker completes the job. Then the request reaches the server, and the paused worker is killed.
-The credentials lack s3:ListBucketMultipartUploads, except with --control.
+The credentials lack s3:ListBucketMultipartUploads, except with --control. A job that is refused for that must write nothing.
 """
 
 import os
@@ -41,8 +41,12 @@ def check_promise(root, stack):
     proxy.intercept = intercept_request
     (root / "edges.txt").write_text("1 2\n2 3\n")
     job_id = cluster.submit_job(create_run_spec(root / "edges.txt", "s3://bucket/output", WCC))
-    if not is_held.wait(60):
-        raise SetupError("the worker completed no upload")
+    wait_until(lambda: is_held.is_set() or cluster.get_status(job_id)["state"] == "FAILED", 60)
+    if not IS_CONTROL and "s3:ListBucketMultipartUploads" in (cluster.get_status(job_id).get("reason") or ""):
+        print(cluster.get_status(job_id)["reason"])
+        return [f"the refused job left {key}" for key in s3.list_keys("output/")]
+    if not is_held.is_set():
+        raise SetupError(f"the worker completed no upload: {cluster.get_status(job_id)}")
     cluster.run_command("cluster", "add-workers", "--count", 1, "--cluster", cluster.directory)
     if cluster.wait_for_job(job_id)["state"] != "COMPLETED":
         raise SetupError("the job did not complete")

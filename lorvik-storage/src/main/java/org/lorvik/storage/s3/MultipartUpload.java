@@ -1,11 +1,13 @@
 package org.lorvik.storage.s3;
 
+import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.lorvik.storage.RejectedRequestException;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -56,6 +58,21 @@ final class MultipartUpload {
         throw exception;
       }
       return List.of();
+    }
+  }
+
+  /** Throws if a policy forbids listing the uploads beside {@code location}. */
+  static void checkListPermission(S3Client client, String location)
+      throws RejectedRequestException {
+    ObjectName name = ObjectName.parseLocation(location);
+    try {
+      client.listMultipartUploads(b -> b.bucket(name.bucket()).prefix(name.key()).maxUploads(1));
+    } catch (S3Exception exception) {
+      if ("AccessDenied".equals(exception.awsErrorDetails().errorCode())) {
+        throw new RejectedRequestException(
+            new IOException("an output needs the permission s3:ListBucketMultipartUploads"));
+      }
+      throw exception;
     }
   }
 

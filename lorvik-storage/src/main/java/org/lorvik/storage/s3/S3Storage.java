@@ -126,9 +126,11 @@ public final class S3Storage extends RemoteStorage {
   /** Some tools mark a directory with an empty object whose key has no trailing slash. */
   private boolean isDirectoryMarker(ObjectName name, long size) {
     // Every fenced write checks its claim's empty marker file, which needs no listing.
-    return size == 0
-        && !name.key().endsWith(FencedDirectories.getMarkerLocation(FencedDirectories.NAME_SUFFIX))
-        && hasDescendants(name);
+    return size == 0 && !isFenceMarker(name.key()) && hasDescendants(name);
+  }
+
+  private static boolean isFenceMarker(String path) {
+    return path.endsWith(FencedDirectories.getMarkerLocation(FencedDirectories.NAME_SUFFIX));
   }
 
   @Override
@@ -193,7 +195,11 @@ public final class S3Storage extends RemoteStorage {
   }
 
   @Override
-  protected StorageOutput openOutput(String location) {
+  protected StorageOutput openOutput(String location) throws IOException {
+    if (isFenceMarker(location)) {
+      // The deletion of a fenced directory must find the uploads of paused writers.
+      MultipartUpload.checkListPermission(client, location);
+    }
     return new S3Output(client, location);
   }
 
