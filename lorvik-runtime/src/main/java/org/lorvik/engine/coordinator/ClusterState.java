@@ -126,6 +126,17 @@ final class ClusterState {
         .anyMatch(job -> !job.getData().hasOutcome() && !job.getShardsOf(incarnation).isEmpty());
   }
 
+  /** Returns whether the worker has partitions that are needed, and are not being recovered. */
+  boolean ownsHealthyShards(long incarnation) {
+    return unfinishedJobs.stream()
+        .anyMatch(
+            job ->
+                !job.getData().hasOutcome()
+                    && !job.getData()
+                        .getRecoveringShardsList()
+                        .containsAll(job.getShardsOf(incarnation)));
+  }
+
   Collection<ReplicatedJob> getJobs() {
     return jobs.values();
   }

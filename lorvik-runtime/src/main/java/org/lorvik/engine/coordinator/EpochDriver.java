@@ -411,7 +411,7 @@ final class EpochDriver {
               barrier = null;
               membership.logUnreachablePeer(reporter, peer);
               peerFaults
-                  .startRedelivery(membership::isResponding)
+                  .startRedelivery(membership::isResponding, cluster::ownsHealthyShards)
                   .ifPresent(
                       incarnation ->
                           membership.quarantineWorker(incarnation, PeerFaults.EVICTION_CAUSE));

@@ -42,6 +42,8 @@ final class Membership {
     final BusyProcessDetector busyDetector;
     long connectionId = NO_CONNECTION;
     long lastMessageMillis;
+    // The part of its current silence that precedes the leader's last long pause.
+    long earlierSilenceMillis;
     boolean isLeaving;
     boolean hasConnected;
     @Nullable LinkRecoveryDetector linkDetector;
@@ -78,6 +80,7 @@ final class Membership {
   private long lastJoinMillis;
   private long exitCount;
   private long lastTickMillis;
+  private long lastSilenceMillis = Long.MIN_VALUE;
 
   Membership(LeaderContext context, ClusterState cluster, CoordinatorNetwork network) {
     this.context = context;
@@ -138,6 +141,11 @@ final class Membership {
     return member != null
         && context.getNowMillis() - member.lastMessageMillis
             <= context.getConfig().heartbeatTimeoutMillis() / 2;
+  }
+
+  /** Returns whether some worker has not been responding at or after {@code startMillis}. */
+  boolean wasAnySilentSince(long startMillis) {
+    return lastSilenceMillis >= startMillis;
   }
 
   /** Returns a live worker. */
@@ -219,6 +227,7 @@ final class Membership {
       member.connectionId = connectionId;
       // The worker may have left this connection, so it keeps a new leader's additional timeout.
       member.lastMessageMillis = Math.max(member.lastMessageMillis, context.getNowMillis());
+      member.earlierSilenceMillis = 0;
       membersByConnection.put(connectionId, member);
       if (member.hasConnected) {
         leaderLinks.recordReconnection(incarnation);
@@ -231,6 +240,7 @@ final class Membership {
     Member member = membersByConnection.get(connectionId);
     if (member != null) {
       member.lastMessageMillis = context.getNowMillis();
+      member.earlierSilenceMillis = 0;
       member.linkDetector = null;
       member.metrics = message.getHeartbeat();
       hostDetector.recordMessage(member.info.getIncarnation(), message.getSendsKeepalives());
@@ -498,13 +508,15 @@ final class Membership {
     int respondingCount = 0;
     for (Member member : members.values()) {
       if (member.lastMessageMillis < now) {
-        // After a long pause, a worker may be trying the other members, which takes a new timeout.
-        member.lastMessageMillis =
-            pausedMillis > timeout / LONG_PAUSE_DIVISOR
-                ? now
-                : Math.min(now, member.lastMessageMillis + pausedMillis);
+        member.lastMessageMillis = Math.min(now, member.lastMessageMillis + pausedMillis);
+        if (pausedMillis > timeout / LONG_PAUSE_DIVISOR) {
+          // The worker may be trying the other members, which takes a new timeout.
+          member.earlierSilenceMillis += now - member.lastMessageMillis;
+          member.lastMessageMillis = now;
+        }
       }
       if (now - member.lastMessageMillis > timeout / 2) {
+        lastSilenceMillis = now;
         probeLink(member);
       } else if (member.connectionId != NO_CONNECTION) {
         respondingCount++;
@@ -517,7 +529,8 @@ final class Membership {
     for (Member member : List.copyOf(members.values())) {
       long memberLimit = Math.max(limit, timeout * backoff.getTimeoutFactor(member.info, now));
       long silenceMillis = now - member.lastMessageMillis;
-      if (silenceMillis <= memberLimit || member.busyDetector.shouldDelayEviction(silenceMillis)) {
+      if (silenceMillis <= memberLimit
+          || member.busyDetector.shouldDelayEviction(member.earlierSilenceMillis + silenceMillis)) {
         member.busyDetector.probeIfSilent(silenceMillis, member.connectionId != NO_CONNECTION);
       } else {
         backoff.recordEviction(member.info, now);

@@ -1,5 +1,6 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -65,12 +66,12 @@ final class PeerFaults {
   }
 
   /** Returns the worker to evict, if any. Without one, the next redelivery waits longer. */
-  Optional<Long> startRedelivery(LongPredicate isResponding) {
+  Optional<Long> startRedelivery(LongPredicate isResponding, LongPredicate ownsHealthyShards) {
     // A silent worker explains the failures of its links, and its heartbeat timeout decides.
     failedEpochs
         .keySet()
         .removeIf(link -> !isResponding.test(link.source()) || !isResponding.test(link.target()));
-    Optional<Long> faultyWorker = findFaultyWorker();
+    Optional<Long> faultyWorker = findFaultyWorker(ownsHealthyShards);
     delayMillis =
         faultyWorker.isPresent()
             ? MIN_DELAY_MILLIS
@@ -78,8 +79,8 @@ final class PeerFaults {
     return faultyWorker;
   }
 
-  /** Returns the worker that is on the most links that keep failing. */
-  private Optional<Long> findFaultyWorker() {
+  /** Prefers a worker without healthy partitions, then the one on most links that keep failing. */
+  private Optional<Long> findFaultyWorker(LongPredicate ownsHealthyShards) {
     Map<Long, Integer> linkCounts = new LinkedHashMap<>();
     failedEpochs.forEach(
         (link, epochs) -> {
@@ -88,6 +89,11 @@ final class PeerFaults {
             linkCounts.merge(link.source(), 1, Integer::sum);
           }
         });
-    return linkCounts.entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
+    return linkCounts.entrySet().stream()
+        .max(
+            Comparator.comparing(
+                    (Map.Entry<Long, Integer> entry) -> !ownsHealthyShards.test(entry.getKey()))
+                .thenComparing(Map.Entry.comparingByValue()))
+        .map(Map.Entry::getKey);
   }
 }

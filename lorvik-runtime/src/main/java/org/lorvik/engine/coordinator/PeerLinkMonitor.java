@@ -101,7 +101,10 @@ final class PeerLinkMonitor {
     }
   }
 
-  /** Prefers a worker without partitions, then the one on most links, then a target. */
+  /**
+   * Prefers a worker without partitions, then one without healthy ones, then the one on most links,
+   * then a target.
+   */
   private long selectWorker(Set<Link> links) {
     Map<Long, Integer> linkCounts = new LinkedHashMap<>();
     links.forEach(link -> linkCounts.merge(link.target(), 1, Integer::sum));
@@ -115,6 +118,7 @@ final class PeerLinkMonitor {
             linkCounts.entrySet(),
             Comparator.comparing(
                     (Map.Entry<Long, Integer> entry) -> !cluster.ownsShards(entry.getKey()))
+                .thenComparing(entry -> !cluster.ownsHealthyShards(entry.getKey()))
                 .thenComparing(Map.Entry.comparingByValue()))
         .getKey();
   }

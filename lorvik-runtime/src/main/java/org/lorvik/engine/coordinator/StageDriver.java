@@ -36,6 +36,9 @@ final class StageDriver {
    */
   private static final int MAX_LOCAL_RESTART_COUNT = 2;
 
+  /** Per task. Each takes 20 s, so together they outlast a silent holder's longest timeout. */
+  private static final int MAX_UNANSWERED_READ_COUNT = 8;
+
   /** Local files need a connection between each pair of workers. */
   private static final int MAX_CONNECTIONS_PER_HOST = 8192;
 
@@ -67,6 +70,7 @@ final class StageDriver {
   // The attempts whose workers are disconnected, and may turn out to have exited.
   private final List<Attempt> lostAttempts = new ArrayList<>();
   // Not replicated: a power loss also ends the leadership, and so never counts toward the limit.
+  private final Map<Integer, Integer> unansweredReadCounts = new HashMap<>();
   private int restartCount;
   private long stageNumber;
   private long planningNumber;
@@ -148,6 +152,14 @@ final class StageDriver {
     hasNewWork = true;
     Attempt attempt = attempts.finishAttempt(result.getAttemptName());
     if (attempt == null) {
+      return;
+    }
+    if (result.getFailure().getKind() == Failure.Kind.LOCAL_FILE_UNAVAILABLE
+        && membership.wasAnySilentSince(attempt.startMillis())
+        && unansweredReadCounts.merge(attempt.task().getTaskIndex(), 1, Integer::sum)
+            <= MAX_UNANSWERED_READ_COUNT) {
+      // The holder may be starved. If it is evicted instead, only its own tasks are repeated.
+      requeueTask(attempt);
       return;
     }
     int taskIndex = attempt.task().getTaskIndex();
@@ -292,6 +304,7 @@ final class StageDriver {
     attempts.cancelAttempts(_ -> true);
     results.clearResults();
     failureCounts.clear();
+    unansweredReadCounts.clear();
     exits.clearExits();
     lostAttempts.clear();
     job.proposeCommand(

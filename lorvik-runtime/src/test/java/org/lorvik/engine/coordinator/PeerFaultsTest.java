@@ -19,7 +19,7 @@ final class PeerFaultsTest {
       long reporter = PEER + epoch;
       faults.addReport(reporter, PEER, epoch, 0, /* isTimeout= */ true);
       delays.add(faults.getRedeliveryDelayMillis());
-      assertThat(faults.startRedelivery(_ -> true)).isEmpty();
+      assertThat(faults.startRedelivery(_ -> true, _ -> true)).isEmpty();
     }
     assertThat(delays).containsExactly(200L, 800L, 3200L, 10_000L, 10_000L);
 
@@ -32,11 +32,20 @@ final class PeerFaultsTest {
     for (long epoch = 1; epoch <= 10; epoch++) {
       faults.addReport(1, PEER, epoch, 0, /* isTimeout= */ true);
       faults.addReport(1, PEER + 1, epoch, 0, /* isTimeout= */ true);
-      assertThat(faults.startRedelivery(worker -> worker == 1)).isEmpty();
+      assertThat(faults.startRedelivery(worker -> worker == 1, _ -> true)).isEmpty();
     }
     // The failures during their silence do not count once they respond again.
     faults.addReport(1, PEER, 11, 0, /* isTimeout= */ true);
-    assertThat(faults.startRedelivery(_ -> true)).isEmpty();
+    assertThat(faults.startRedelivery(_ -> true, _ -> true)).isEmpty();
+  }
+
+  @Test
+  void evictsAdopterBeforeOwnerOnMoreLinks() {
+    for (long epoch = 1; epoch <= 4; epoch++) {
+      faults.addReport(1, PEER, epoch, 0, /* isTimeout= */ true);
+      faults.addReport(2, PEER, epoch, 0, /* isTimeout= */ true);
+    }
+    assertThat(faults.startRedelivery(_ -> true, worker -> worker != 2)).contains(2L);
   }
 
   @Test
@@ -44,7 +53,7 @@ final class PeerFaultsTest {
     for (long epoch = 1; epoch <= 4; epoch++) {
       faults.addReport(1, PEER, epoch, 0, /* isTimeout= */ true);
       faults.addReport(2, PEER, epoch, 0, /* isTimeout= */ true);
-      assertThat(faults.startRedelivery(_ -> true))
+      assertThat(faults.startRedelivery(_ -> true, _ -> true))
           .isEqualTo(epoch < 4 ? Optional.empty() : Optional.of(PEER));
     }
     assertThat(faults.getRedeliveryDelayMillis()).isEqualTo(200);

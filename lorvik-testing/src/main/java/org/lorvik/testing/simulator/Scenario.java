@@ -60,6 +60,17 @@ record Scenario(
           Routing.DIRECT);
     }
 
+    JobPlan withStrategy(RecoveryStrategy newStrategy) {
+      return new JobPlan(
+          workload,
+          defect,
+          checkpointInterval,
+          minWorkers,
+          minSuperstepMillis,
+          newStrategy,
+          routing);
+    }
+
     JobPlan withMinWorkers(int count) {
       return new JobPlan(
           workload, defect, checkpointInterval, count, minSuperstepMillis, strategy, routing);

@@ -95,6 +95,19 @@ class DeadHostTest {
         .isEqualTo(expectedEvictionCount);
   }
 
+  @Test
+  void evictsStarvedProcessDespiteRecurringPausesOfLeader() {
+    Consumer<Cluster> fault =
+        cluster -> {
+          cluster.workers.getFirst().process.starveProcess(100 * SECOND);
+          for (long delay = 0; delay < 100 * SECOND; delay += 15 * SECOND) {
+            cluster.queue.scheduleEvent(
+                delay, () -> cluster.coordinators.getFirst().process.pauseProcess(SECOND));
+          }
+        };
+    assertThat(countEvictions(/* workerCount= */ 3, 40 * SECOND, fault)).isOne();
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 500, 0", "4, 5000, 0", "1, 2000, 1"})
   void takesOnlyLastingRefusalsOfMinorityForExits(

@@ -51,6 +51,23 @@ class ImportRecoveryTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {25, 60})
+  void starvedHolderNeedsNoRestart(int starvationSeconds) {
+    Cluster cluster =
+        runImport(
+            "write adjacency",
+            state ->
+                state
+                    .workers
+                    .getFirst()
+                    .process
+                    .starveProcess(starvationSeconds * EventQueue.SECOND));
+
+    assertThat(cluster.getEventCount("unreachable shuffle file")).isPositive();
+    assertThat(cluster.getEventCount("task after a restart")).isZero();
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"sample neighbors", "follow parents", "write indexes", "write adjacency"})
   void lossDuringClusteringNeedsNoRestart(String stageName) {
     Cluster cluster =

@@ -5,6 +5,8 @@ import static org.lorvik.testing.simulator.EventQueue.SECOND;
 import static org.lorvik.testing.simulator.FaultScripts.runAfterEvent;
 import static org.lorvik.testing.simulator.FaultScripts.runOnceJobIsRunning;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -12,6 +14,7 @@ import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.engine.proto.RecoveryStrategy;
 
 /** A lasting link fault excludes workers once, and only until it is repaired. */
 @ParameterizedClass
@@ -42,6 +45,37 @@ class LinkQuarantineTest {
                                   Objects.requireNonNull(cluster.log.findLeader()))));
             });
     checkQuarantineUntilRepair(result, 2);
+  }
+
+  @Test
+  void excludesUnreachableAdoptersInsteadOfFewerOwners() {
+    List<Long> owners = new ArrayList<>();
+    Cluster result =
+        runJob(
+            3,
+            RecoveryStrategy.EVEN_SCATTER,
+            cluster ->
+                runOnceJobIsRunning(
+                    cluster,
+                    _ -> {
+                      cluster.workers.subList(1, 3).forEach(each -> owners.add(each.incarnation));
+                      addUnreachableWorkers(cluster, 4);
+                      cluster.queue.scheduleEvent(
+                          2 * SECOND, () -> cluster.workers.getFirst().killProcess());
+                    }));
+    assertThat(result.eventCounts).containsKeys("COMPLETED", START_EVENT);
+    assertThat(result.members).containsAll(owners);
+  }
+
+  private static void addUnreachableWorkers(Cluster cluster, int count) {
+    List<WorkerNode> owners = List.copyOf(cluster.workers);
+    for (int index = 0; index < count; index++) {
+      cluster.addWorker();
+      for (WorkerNode owner : owners) {
+        cluster.links.blockLink(cluster.workers.getLast().host, owner.host, FAULT_DURATION);
+        cluster.links.blockLink(owner.host, cluster.workers.getLast().host, FAULT_DURATION);
+      }
+    }
   }
 
   @Test
@@ -132,9 +166,14 @@ class LinkQuarantineTest {
   }
 
   private Cluster runJob(int workerCount, Consumer<Cluster> script) {
+    return runJob(workerCount, RecoveryStrategy.PLANNED, script);
+  }
+
+  private Cluster runJob(int workerCount, RecoveryStrategy strategy, Consumer<Cluster> script) {
     var job =
         Scenario.JobPlan.createDefault(
-            new Workload(Workload.Program.PAGERANK, Workload.MEDIUM_GRAPH), 3);
+                new Workload(Workload.Program.PAGERANK, Workload.MEDIUM_GRAPH), 3)
+            .withStrategy(strategy);
     Scenario scenario =
         Scenario.createWithoutFaults(
                 workerCount, /* maxWorkDuration= */ SECOND, Scenario.AMPLE_LOG_BYTES, job)
