@@ -15,6 +15,7 @@ final class LeaderLinkMonitor {
   // The probe follows the commands that a reconnection causes, so that it cannot block them.
   private static final long PROBE_DELAY_MILLIS = 200;
   private static final int MIN_RECONNECTION_COUNT = 4;
+  private static final int SUSPICIOUS_RECONNECTION_COUNT = 2;
   private static final long GRACE_MILLIS = 30_000;
 
   /** The reconnections of a worker since it last answered a probe. */
@@ -31,6 +32,7 @@ final class LeaderLinkMonitor {
   private final LinkProbes probes;
   private final Map<Long, Fault> faults = new LinkedHashMap<>();
   private final Map<Long, Long> lastReconnectionMillis = new HashMap<>();
+  private long nextBroadcastMillis = Long.MIN_VALUE;
 
   LeaderLinkMonitor(
       LeaderContext context,
@@ -85,7 +87,16 @@ final class LeaderLinkMonitor {
       clearFault(incarnation);
       return;
     }
-    probes.requestProbe(new Link(incarnation, Link.LEADER));
+    if (fault.reconnectionCount == SUSPICIOUS_RECONNECTION_COUNT
+        && context.getNowMillis() >= nextBroadcastMillis) {
+      // Idle workers would otherwise show the same fault one by one, as each gets a task.
+      nextBroadcastMillis = context.getNowMillis() + GRACE_MILLIS;
+      membership
+          .getLiveWorkers()
+          .forEach(each -> probes.requestProbe(new Link(each.getIncarnation(), Link.LEADER)));
+    } else {
+      probes.requestProbe(new Link(incarnation, Link.LEADER));
+    }
     if (fault.reconnectionCount >= MIN_RECONNECTION_COUNT
         && context.getNowMillis() - fault.startMillis >= GRACE_MILLIS) {
       if (!affectsMajority() && haveMostReconnected(fault.startMillis)) {

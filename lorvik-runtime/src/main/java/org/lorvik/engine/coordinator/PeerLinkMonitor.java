@@ -20,11 +20,15 @@ final class PeerLinkMonitor {
   private static final long REFUSAL_GRACE_MILLIS = 34_000;
   // Collects the results for the other links. During a longer delay, the fault might end.
   private static final long EVICTION_DELAY_MILLIS = 800;
+  // Each silence of an endpoint restarts the grace period, which must not go on forever.
+  private static final int MAX_SILENCE_COUNT = 4;
 
   private static final class Fault {
     long deadlineMillis;
     // A probe has failed after the deadline.
     boolean isPersistent;
+    boolean isProbed;
+    int silenceCount;
   }
 
   private final LeaderContext context;
@@ -69,13 +73,30 @@ final class PeerLinkMonitor {
     } else if (fault.equals(faults.get(link))) {
       if (areEndpointsResponding(link)) {
         probes.requestProbe(link);
+        fault.isProbed = true;
       } else {
+        if (fault.isProbed) {
+          fault.isProbed = false;
+          countSilence(link, fault);
+        }
         // The process is paused or starved, so its heartbeat timeout decides.
         fault.isPersistent = false;
         fault.deadlineMillis =
             Math.max(fault.deadlineMillis, context.getNowMillis() + TIMEOUT_GRACE_MILLIS);
       }
       context.scheduleCallback(PROBE_INTERVAL_MILLIS, () -> probeLink(link, fault));
+    }
+  }
+
+  /** If both endpoints are silent, the cause may be the leader's network. */
+  private void countSilence(Link link, Fault fault) {
+    boolean isSourceSilent = !membership.isResponding(link.source());
+    if (isSourceSilent == membership.isResponding(link.target())
+        && ++fault.silenceCount >= MAX_SILENCE_COUNT) {
+      faults.remove(link);
+      membership
+          .getLinkQuarantine()
+          .excludeWorker(isSourceSilent ? link.source() : link.target(), describeFault(link));
     }
   }
 

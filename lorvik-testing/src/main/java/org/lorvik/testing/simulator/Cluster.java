@@ -128,6 +128,9 @@ final class Cluster {
                             isUpload ? SLOW_UPLOAD_DURATION : SLOW_REQUEST_DURATION);
                     if (isUpload) {
                       countEvent("slow upload");
+                    }
+                    // A coordinator's periodic requests are no progress.
+                    if (workers.stream().anyMatch(worker -> worker.process.isWorking())) {
                       slowWorkEndTime = Math.max(slowWorkEndTime, queue.getTime() + delay);
                     }
                   });

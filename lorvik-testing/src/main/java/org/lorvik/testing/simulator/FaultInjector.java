@@ -10,7 +10,7 @@ final class FaultInjector {
   private static final long MAX_FAULT_DURATION = 15 * EventQueue.SECOND;
   private static final long HOLD_DURATION = 60 * EventQueue.SECOND;
   private static final long PAUSE_CHECK_INTERVAL = 10 * EventQueue.SECOND;
-  // One more would be the evidence for a program that ends its workers; see RepeatedExits.
+  // Avoids an open bug: a fifth prompt exit fails a healthy job (workers/prompt_kills_fail_job).
   private static final int MAX_PROMPT_EXIT_COUNT = 4;
 
   private final Cluster cluster;

@@ -341,7 +341,10 @@ final class WorkerNode implements WorkerNetwork {
     boolean isReachable = cluster.links.canConnect(host, member.host);
     if (cluster.links.isRejected(member.host, host)) {
       scheduleConnection();
-    } else if (isReachable && member.process.isRunning()) {
+    } else if (isReachable
+        && member.process.isAlive()
+        // The handshake waits for a member whose pause ends within its timeout.
+        && !member.process.wasPausedAfter(cluster.queue.getTime() + EventQueue.SECOND)) {
       connection = new ControlConnection(cluster, cluster.createConnectionId(), this, member);
       member.acceptConnection(connection);
       worker.onCoordinatorConnected();

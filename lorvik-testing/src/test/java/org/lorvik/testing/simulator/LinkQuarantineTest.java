@@ -79,6 +79,24 @@ class LinkQuarantineTest {
   }
 
   @Test
+  void excludesUnreachableWorkerThatIsOftenStarved() {
+    List<Integer> quarantineCounts = new ArrayList<>();
+    Consumer<Cluster> fault =
+        cluster -> {
+          WorkerNode worker = cluster.workers.getFirst();
+          cluster.workers.forEach(
+              peer -> cluster.links.blockLink(peer.host, worker.host, 100 * SECOND));
+          for (long delay = 0; delay < 90 * SECOND; delay += 9 * SECOND) {
+            cluster.queue.scheduleEvent(delay, () -> worker.process.starveProcess(8 * SECOND));
+          }
+          cluster.queue.scheduleEvent(
+              60 * SECOND, () -> quarantineCounts.add(cluster.getEventCount(START_EVENT)));
+        };
+    runEventsUntil(runJob(3, cluster -> runOnceJobIsRunning(cluster, fault)), FAULT_DURATION);
+    assertThat(quarantineCounts).containsExactly(1);
+  }
+
+  @Test
   void excludesWorkerThatReceivesNoLargeMessage() {
     checkQuarantineUntilRepair(runJob(3, LinkQuarantineTest::dropLargeMessages), 1);
   }
