@@ -1,17 +1,24 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.ResolvedLocations;
 import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.GraphRequirements;
+import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 
 /** Takes a started job through its phases: stages, supersteps, and publication or cleanup. */
 final class JobDriver {
+  private static final long CLAIM_CHECK_INTERVAL_MILLIS = 10_000;
+
   private final ActiveJob job;
   private final LeaderContext context;
   private final ClusterState cluster;
@@ -22,12 +29,13 @@ final class JobDriver {
   private final OutputClaimer claimer;
   private final ManifestPinner pinner;
   private final JobFinisher finisher;
+  private final ProgressMonitor progress;
   private final AccessFailures accessFailures;
   private @Nullable JobMaster master;
   private @Nullable StageDriver stages;
   private @Nullable EpochDriver epochs;
   private long lastUnblockedMillis;
-  private long lastProgressMillis;
+  private long nextClaimCheckMillis = Long.MIN_VALUE;
 
   JobDriver(
       ActiveJob job,
@@ -43,7 +51,7 @@ final class JobDriver {
     this.messages = new JobMessages(context.getTerm(), cluster, job.getData());
     this.memory = new JobMemory(job, cluster, membership);
     this.lastUnblockedMillis = context.getNowMillis();
-    this.lastProgressMillis = lastUnblockedMillis;
+    this.progress = new ProgressMonitor(context, membership, messages);
     this.accessFailures = new AccessFailures(job, context, membership);
     this.claimer = new OutputClaimer(job, context, accessFailures);
     this.pinner = new ManifestPinner(job, context);
@@ -82,15 +90,30 @@ final class JobDriver {
     return messages.createEndMessage();
   }
 
+  /** Returns what the job has been waiting for unusually long, or "". */
+  String describeStall() {
+    return progress.describeStall(
+        job.isOutcomeProposed()
+            ? "the leader is publishing or deleting " + job.getData().getSpec().getOutputLocation()
+            : stages == null
+                ? "the leader is loading the program"
+                : "every worker is waiting for the leader or for another worker");
+  }
+
+  /** Returns whether the publication is paused, or has taken unusually long. */
+  boolean isPublicationStuck() {
+    return finisher.isPublicationPaused()
+        || (finisher.isPublishing() && !describeStall().isEmpty());
+  }
+
   int getCompletedTaskCount() {
     return stages == null ? 0 : stages.getCompletedTaskCount();
   }
 
   /** Starts whatever the current state allows. Safe to call at any time. */
   void advanceJob() {
-    // Supersteps may continue while an upload is blocked.
-    boolean hasProgress = context.getNowMillis() - lastProgressMillis < IoStalls.PAUSE_DELAY_MILLIS;
-    job.setStallReason(hasProgress ? "" : membership.getStallReason());
+    progress.requestActivities();
+    updateStallReason();
     boolean canProceed = claimer.advanceClaim();
     if (job.getData().hasOutcome()) {
       closeMaster();
@@ -101,11 +124,10 @@ final class JobDriver {
       int liveCount = membership.getLiveCount();
       int minWorkers = job.getReplicated().getMinWorkerCount();
       if (liveCount < minWorkers) {
-        job.proposeState(
-            JobState.PAUSED,
+        pauseJob(
             "%d workers are alive, but the job needs at least %d".formatted(liveCount, minWorkers));
       } else if (!claimer.getAbsenceReason().isEmpty()) {
-        job.proposeState(JobState.PAUSED, claimer.getAbsenceReason());
+        pauseJob(claimer.getAbsenceReason());
       } else if (!isActive()) {
         String activeId = Objects.requireNonNull(cluster.getActiveJob()).getData().getId();
         job.proposeState(
@@ -126,6 +148,14 @@ final class JobDriver {
     }
   }
 
+  private void pauseJob(String reason) {
+    job.proposeState(JobState.PAUSED, reason);
+    EpochDriver current = epochs;
+    if (current != null && isActive() && job.getData().getShardsCount() > 0) {
+      job.runWithoutStateChange(() -> current.advanceDrain(pinner::advancePinning));
+    }
+  }
+
   /** Returns whether the job waits for workers, memory, its output or its publication. */
   boolean isBlocked() {
     return job.isOutcomeProposed()
@@ -133,6 +163,7 @@ final class JobDriver {
         : membership.getLiveCount() < job.getReplicated().getMinWorkerCount()
             || memory.lacksMemory()
             || !claimer.getAbsenceReason().isEmpty()
+            || (!hasRecentProgress() && !describeOutputStall().isEmpty())
             || (stages != null && stages.isBlockedByExits())
             || (epochs != null && epochs.isBlockedByExits());
   }
@@ -155,14 +186,18 @@ final class JobDriver {
   }
 
   void handleMessage(WorkerInfo worker, WorkerMessage message) {
+    if (message.hasActivity()) {
+      progress.recordActivity(worker, message.getActivity());
+      return;
+    }
     Failure failure =
         message.hasTaskResult() ? message.getTaskResult().getFailure() : message.getFailure();
     if (failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
       claimer.checkClaim();
     }
     if (failure.equals(Failure.getDefaultInstance())) {
-      lastProgressMillis = context.getNowMillis();
-      job.setStallReason("");
+      progress.recordProgress();
+      updateStallReason();
     }
     if (message.hasJobEnded()) {
       finisher.confirmStopped(worker.getIncarnation());
@@ -182,6 +217,43 @@ final class JobDriver {
     if (master != null) {
       master.close();
     }
+  }
+
+  private void updateStallReason() {
+    if (finisher.isPublishing()) {
+      job.setStallReason(describeOutputStall());
+    } else if (!job.isOutcomeProposed()) {
+      job.setStallReason(hasRecentProgress() ? "" : findStallReason());
+    }
+  }
+
+  /** Supersteps may continue while an upload is blocked. */
+  private boolean hasRecentProgress() {
+    return progress.getMillisSinceProgress() < IoStalls.PAUSE_DELAY_MILLIS;
+  }
+
+  private String findStallReason() {
+    if (context.getNowMillis() >= nextClaimCheckMillis
+        && membership.getIoStalls().hasStallIn(job.getData().getSpec().getOutputLocation())) {
+      nextClaimCheckMillis = context.getNowMillis() + CLAIM_CHECK_INTERVAL_MILLIS;
+      // The job yields its workers if this read hangs too, and resumes once it returns.
+      claimer.checkClaim();
+    }
+    JobSpec spec = job.getData().getSpec();
+    List<String> locations = new ArrayList<>(ResolvedLocations.listInputs(spec));
+    locations.add(spec.getOutputLocation());
+    locations.add(spec.getRun().getProgram().getJarLocation());
+    locations.add(job.getLocations().jobDirectory());
+    return Stream.concat(
+            Stream.of(membership.getStallReason()),
+            locations.stream().map(context.getStalls()::describeStall))
+        .filter(reason -> !reason.isEmpty())
+        .findFirst()
+        .orElse("");
+  }
+
+  private String describeOutputStall() {
+    return context.getStalls().describeStall(job.getData().getSpec().getOutputLocation());
   }
 
   private void loadProgram() {

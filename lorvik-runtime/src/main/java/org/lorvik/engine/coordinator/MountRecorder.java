@@ -18,11 +18,15 @@ import org.lorvik.storage.Storage;
 
 /** Replicates the mount points of each job's locations, for a leader that starts without them. */
 final class MountRecorder {
+  private static final long MAX_WAIT_MILLIS = 2000;
+
   private final LeaderContext context;
   private final ClusterState cluster;
   private final Storage storage;
-  // Only the first job's links are being resolved, so a hung mount keeps at most one thread.
+  // The next job waits for the first one's links, until they may be on a hung mount.
   private final Queue<JobDataOrBuilder> unresolvedJobs = new ArrayDeque<>();
+
+  private record Resolution(List<String> mountPoints, String output) {}
 
   MountRecorder(LeaderContext context, ClusterState cluster) {
     this.context = context;
@@ -66,26 +70,51 @@ final class MountRecorder {
   }
 
   private void resolveFirstJob() {
-    JobSpec spec = unresolvedJobs.element().getSpec();
+    JobDataOrBuilder job = unresolvedJobs.element();
+    JobSpec spec = job.getSpec();
+    context.scheduleCallback(MAX_WAIT_MILLIS, () -> resolveJobAfter(job));
     context.submitWork(
         Scheduler.ExecutorKind.CONCURRENT,
-        () -> listMountPoints(resolveLocations(spec)),
-        this::finishFirstJob,
-        _ -> finishFirstJob(List.of()));
+        () -> new Resolution(listMountPoints(resolveLocations(spec)), resolveOutputOnShare(spec)),
+        resolution -> finishJob(job, resolution),
+        _ -> resolveJobAfter(job));
   }
 
-  private void finishFirstJob(List<String> mountPoints) {
-    JobDataOrBuilder job = unresolvedJobs.remove();
-    if (!job.getMountPointsList().containsAll(mountPoints)) {
+  private void finishJob(JobDataOrBuilder job, Resolution resolution) {
+    List<String> mountPoints = resolution.mountPoints();
+    String output = resolution.output().isEmpty() ? job.getResolvedOutput() : resolution.output();
+    if (!job.getMountPointsList().containsAll(mountPoints)
+        || !output.equals(job.getResolvedOutput())) {
       context.proposeCommand(
           Command.newBuilder()
               .setJobId(job.getId())
               .setAddMountPoints(true)
+              .setResolvedOutput(output)
               .addAllMountPoints(mountPoints),
           () -> {});
     }
-    if (!unresolvedJobs.isEmpty()) {
-      resolveFirstJob();
+    resolveJobAfter(job);
+  }
+
+  private void resolveJobAfter(JobDataOrBuilder job) {
+    if (job.equals(unresolvedJobs.peek())) {
+      unresolvedJobs.remove();
+      if (!unresolvedJobs.isEmpty()) {
+        resolveFirstJob();
+      }
+    }
+  }
+
+  /** Returns "" unless the output is below a mount point that is mounted. */
+  private String resolveOutputOnShare(JobSpec spec) throws IOException {
+    String output = spec.getOutputLocation();
+    try {
+      return output.startsWith("file:")
+              && !storage.listMountPoints(storage.followLinks(output)).isEmpty()
+          ? storage.resolveLocation(output)
+          : "";
+    } catch (AbsentStorageException _) {
+      return "";
     }
   }
 

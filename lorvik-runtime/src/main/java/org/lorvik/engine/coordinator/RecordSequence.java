@@ -14,6 +14,7 @@ import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.TimeCategory;
+import org.lorvik.engine.protocol.MessageLimit;
 import org.lorvik.engine.protocol.Scheduler;
 
 /**
@@ -22,6 +23,9 @@ import org.lorvik.engine.protocol.Scheduler;
  */
 final class RecordSequence {
   private static final long MASTER_RETRY_DELAY_MILLIS = 2000;
+  // A worker sends all uncommitted records to a new leader in one message.
+  private static final int MAX_UNCOMMITTED_BYTES = MessageLimit.MAX_BYTES / 8;
+  private static final int MAX_UNCOMMITTED_COUNT = 1024;
 
   private final ActiveJob job;
   private final LeaderContext context;
@@ -34,6 +38,7 @@ final class RecordSequence {
   // The master's call and result outlast an epoch, so that it runs once per superstep.
   private boolean isMasterCalled;
   private String masterError = "";
+  private int masterFailureCount;
   private @Nullable SuperstepRecord nextRecord;
 
   RecordSequence(ActiveJob job, LeaderContext context, MoveCosts moveCosts, JobMaster master) {
@@ -65,8 +70,11 @@ final class RecordSequence {
     return getRecentRecord(getCount() - 1);
   }
 
-  /** Returns why {@link #findRecord} keeps returning null or the master cannot run, or "". */
+  /** Returns why {@link #findRecord} keeps returning null or no record can be made, or "". */
   String getPauseReason() {
+    if (isArchiveAwaited()) {
+      return "waiting for storage to archive the superstep records";
+    }
     return masterError.isEmpty() ? archivedRecords.getReadError() : masterError;
   }
 
@@ -95,8 +103,11 @@ final class RecordSequence {
    * @param reports every shard's report, in partition order
    */
   boolean tryAppendRecord(List<ShardReport> reports, TimeCategory delayCause) {
+    if (isArchiveAwaited()) {
+      return false;
+    }
     if (nextRecord == null) {
-      if (!isMasterCalled) {
+      if (!isMasterCalled && !isCommitAwaited()) {
         callMaster(reports);
       }
       return false;
@@ -136,9 +147,19 @@ final class RecordSequence {
     }
   }
 
+  private boolean isArchiveAwaited() {
+    return history.getRecordBytes() >= HistoryArchive.MAX_RECORD_BYTES;
+  }
+
   private SuperstepRecord getRecentRecord(int superstep) {
     SuperstepRecord proposed = proposedRecords.get(superstep);
     return proposed != null ? proposed : history.getRecord(superstep);
+  }
+
+  private boolean isCommitAwaited() {
+    return proposedRecords.size() >= MAX_UNCOMMITTED_COUNT
+        || proposedRecords.values().stream().mapToLong(SuperstepRecord::getSerializedSize).sum()
+            >= MAX_UNCOMMITTED_BYTES;
   }
 
   private void callMaster(List<ShardReport> reports) {
@@ -160,7 +181,7 @@ final class RecordSequence {
   }
 
   private void handleMasterFailure(int superstep, Failure failure) {
-    if (failure.getKind() != Failure.Kind.STORAGE_UNAVAILABLE) {
+    if (!LeaderContext.shouldRetry(failure, ++masterFailureCount)) {
       job.failJob(failure.getMessage());
     } else if (superstep == getCount()) {
       masterError = failure.getMessage();
@@ -172,6 +193,7 @@ final class RecordSequence {
   private void appendRecord(SuperstepRecord record) {
     isMasterCalled = false;
     masterError = "";
+    masterFailureCount = 0;
     nextRecord = null;
     proposedRecords.put(record.getSuperstep(), record);
     job.proposeCommand(

@@ -3,6 +3,7 @@ package org.lorvik.engine.http;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -57,6 +58,8 @@ final class ProgramAdmission {
 
   private void runCheck(ProgramSpec program, CompletableFuture<Optional<String>> result) {
     permits.acquireUninterruptibly();
+    // A read of the jar may hang, so the timeout releases the permit too.
+    var _ = result.thenRun(permits::release);
     try {
       if (!result.isDone()) {
         JobMaster master = masterFactory.apply(program);
@@ -65,10 +68,9 @@ final class ProgramAdmission {
       }
     } catch (JobFailedException exception) {
       result.complete(Optional.ofNullable(exception.getMessage()));
-    } catch (IOException exception) {
+    } catch (IOException | UncheckedIOException exception) {
       LOGGER.warn("cannot check program {}: {}", program.getClassName(), exception.toString());
     } finally {
-      permits.release();
       result.complete(Optional.empty());
     }
   }

@@ -1,6 +1,7 @@
 package org.lorvik.testing.simulator;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.lorvik.engine.coordinator.Coordinator;
@@ -12,6 +13,7 @@ import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.CoordinatorNetwork;
 import org.lorvik.engine.protocol.ProcessState;
+import org.lorvik.storage.BlockingCall;
 
 /** One coordinator process: the production state machine and its simulated connections. */
 final class CoordinatorNode implements CoordinatorNetwork {
@@ -82,12 +84,21 @@ final class CoordinatorNode implements CoordinatorNetwork {
   }
 
   @Override
+  public List<BlockingCall> listPendingCalls() {
+    return process.listPendingCalls();
+  }
+
+  @Override
   public void yieldLeadership() {
     cluster.queue.scheduleEvent(EventQueue.SECOND, () -> cluster.log.replaceLeader(this));
   }
 
   @Override
   public void sendToWorker(long connectionId, CoordinatorMessage message) {
+    if (message.hasRunSuperstep()) {
+      boolean isDeposed = !equals(cluster.log.findLeader());
+      cluster.jobs.forEach(job -> job.observeSuperstepStart(message, isDeposed));
+    }
     ControlConnection connection = connections.get(connectionId);
     if (connection != null) {
       connection.sendToWorker(message);
