@@ -46,6 +46,10 @@ public record ClusterDirectory(Path root) {
     return getRunDirectory().resolve("settings.json");
   }
 
+  Path getAddedWorkersFile() {
+    return getRunDirectory().resolve("added-workers.json");
+  }
+
   Path getRunDirectory() {
     return root.resolve("run");
   }
@@ -84,6 +88,16 @@ public record ClusterDirectory(Path root) {
     ClusterFiles.replaceFile(
         getRunDirectory().resolve(id + RECORD_SUFFIX),
         new ProcessRecord(root.toRealPath().toString(), process));
+  }
+
+  /** Returns false if the directory was copied or renamed since coordinator c0 last started. */
+  boolean wasLastStartedHere() throws IOException {
+    Path file = getRunDirectory().resolve("c0" + RECORD_SUFFIX);
+    return Files.exists(file)
+        && Files.size(file) > 0
+        && root.toRealPath()
+            .toString()
+            .equals(ClusterFiles.readDocument(file, ProcessRecord.class).directory());
   }
 
   /** Returns the ids of all processes that were ever started here, coordinators first. */

@@ -133,7 +133,8 @@ public final class ChildProcessMaster implements JobMaster {
     } catch (IOException exception) {
       throw abandonStart(exception);
     }
-    MasterReply reply = sendRequest(loadRequest, ProgramClass.MAX_CONSTRUCTOR_SECONDS);
+    // InstanceHeap may create two instances.
+    MasterReply reply = sendRequest(loadRequest, 2 * ProgramClass.MAX_CONSTRUCTOR_SECONDS);
     if (reply.hasHostError()) {
       throw abandonStart(new IOException(reply.getHostError()));
     }

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
 import java.util.jar.JarFile;
 import java.util.zip.CRC32;
@@ -14,12 +15,14 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.storage.BlockingCall;
+import org.lorvik.storage.BlockingCall.Operation;
 
 /** Opens jars from temporary files, so that their entries take no heap until they are read. */
 public final class LocalJars {
   private static final String FILE_PREFIX = "lorvik-jar-copy-";
   private static final String FILE_SUFFIX = ".tmp";
-  private static final int BUFFER_SIZE = 64 << 10;
+  private static final int BUFFER_BYTES = 256 << 10;
 
   /** A failure of the local disk, as opposed to the jar's storage. */
   static final class CopyException extends IOException {
@@ -31,6 +34,13 @@ public final class LocalJars {
   }
 
   private LocalJars() {}
+
+  /**
+   * Returns the location that the {@link BlockingCall}s of all copies in {@code directory} have.
+   */
+  public static String getLocation(Path directory) {
+    return "file:" + directory.resolve(FILE_PREFIX + "*" + FILE_SUFFIX);
+  }
 
   /** Deletes the incomplete copies of killed processes. The caller has locked {@code directory}. */
   public static void deleteCopies(Path directory) throws IOException {
@@ -45,37 +55,37 @@ public final class LocalJars {
   static JarFile openCopy(InputStream content, Path directory) throws IOException {
     Path path = createTemporaryFile(directory);
     try {
-      writeCopy(content, path, directory);
-      verifyEntries(path);
-      return new JarFile(path.toFile(), /* verify= */ false, ZipFile.OPEN_READ, Runtime.version());
+      long byteCount = 0;
+      for (byte[] bytes = content.readNBytes(BUFFER_BYTES);
+          bytes.length > 0;
+          bytes = content.readNBytes(BUFFER_BYTES)) {
+        byteCount += bytes.length;
+        try (var _ = BlockingCall.startCall(Operation.WRITE, getLocation(directory), byteCount)) {
+          Files.write(path, bytes, StandardOpenOption.APPEND);
+        } catch (IOException exception) {
+          throw new CopyException(directory, exception);
+        }
+      }
+      try (var _ = BlockingCall.startCall(Operation.READ, getLocation(directory), byteCount)) {
+        verifyEntries(path);
+        return new JarFile(
+            path.toFile(), /* verify= */ false, ZipFile.OPEN_READ, Runtime.version());
+      }
     } catch (ZipException exception) {
       throw new JobFailedException("the jar is damaged: " + exception.getMessage(), exception);
     } finally {
-      Files.delete(path);
+      try (var _ = BlockingCall.startCall(Operation.DELETE, getLocation(directory), 0)) {
+        Files.delete(path);
+      }
     }
   }
 
   private static Path createTemporaryFile(Path directory) throws IOException {
-    try {
+    try (var _ = BlockingCall.startCall(Operation.WRITE, getLocation(directory), 0)) {
       return Files.createTempFile(Files.createDirectories(directory), FILE_PREFIX, FILE_SUFFIX);
     } catch (IOException exception) {
       // Unwrapped, it would be reported as a missing or forbidden file of the job.
       throw new CopyException(directory, exception);
-    }
-  }
-
-  private static void writeCopy(InputStream content, Path path, Path directory) throws IOException {
-    boolean isReading = false;
-    try (OutputStream output = Files.newOutputStream(path)) {
-      for (int byteCount = BUFFER_SIZE; byteCount == BUFFER_SIZE; ) {
-        isReading = true;
-        byte[] bytes = content.readNBytes(BUFFER_SIZE);
-        isReading = false;
-        output.write(bytes);
-        byteCount = bytes.length;
-      }
-    } catch (IOException exception) {
-      throw isReading ? exception : new CopyException(directory, exception);
     }
   }
 

@@ -76,7 +76,7 @@ final class TextReader {
       TextReader reader = new TextReader(file, layout, lines, output);
       reader.readLines();
       if (reader.endsWithTotalLabel) {
-        TotalRow.checkLastRow(file, layout);
+        TotalRow.checkLastRow(file, layout, lines);
       }
       output.reading =
           layout.sampledIdType.isPresent()
@@ -267,6 +267,7 @@ final class TextReader {
     if (end < 0 || !LineBuffer.isTerminator(bytes[end])) {
       return false;
     }
+    delimiterCheck.checkTarget(bytes, targetStart, end);
     sourceIds.setValidString(sourceId, start, targetStart - 1);
     targetIds.setValidString(targetId, targetStart, end);
     edges.addEdge(sourceId, targetId, 1);

@@ -130,9 +130,10 @@ final class ReplicatedJob {
       case SET_STATE -> changeState(command.getSetState(), timeMs);
       case START_STAGE -> data.setStage(command.getStartStage());
       case SET_GRAPH -> data.clearStage().setGraph(command.getSetGraph());
+      case SET_MEMORY_FLAGS -> data.setMemoryFlags(command.getSetMemoryFlags());
       case START_EPOCH -> startEpoch(command.getStartEpoch(), newEpoch, timeMs);
       case APPEND_RECORD -> appendRecord(command.getAppendRecord());
-      case ARCHIVE_RECORDS -> history.dropRecordsBefore(command.getArchiveRecords());
+      case ARCHIVE_RECORDS -> history.archiveRecordsBefore(command.getArchiveRecords());
       case COMMIT_CHECKPOINT -> commitCheckpoint(command.getCommitCheckpoint(), timeMs);
       case COMMIT_PEER_CHECKPOINT ->
           commitPeerCheckpoint(command.getCommitPeerCheckpoint(), timeMs);
@@ -165,16 +166,22 @@ final class ReplicatedJob {
               data.hasPublication() ? data.getPublication() : command.getPreparePublication());
       case CONFIRM_MOVES ->
           data.getPublicationBuilder().setMovedFilesDigest(command.getConfirmMoves());
-      case END_PUBLICATION ->
-          data.setPublicationResult(
-              data.hasPublicationResult()
-                  ? data.getPublicationResult()
-                  : command.getEndPublication());
+      case END_PUBLICATION -> endPublication(command.getEndPublication());
       default -> {
         return false;
       }
     }
     return true;
+  }
+
+  private void endPublication(StateChanged result) {
+    // The leader of an earlier release moves _SUCCESS without confirming the other moves first.
+    boolean mayHaveSuccessFile =
+        !data.getHasMountRecords() || !data.getPublication().getMovedFilesDigest().isEmpty();
+    if (!data.hasPublicationResult()
+        && !(result.getState() == JobState.CANCELLED && mayHaveSuccessFile)) {
+      data.setPublicationResult(result);
+    }
   }
 
   void recordLostWorker(WorkerInfo worker, Command removal) {
@@ -204,11 +211,15 @@ final class ReplicatedJob {
                 ? data.getOutcome().getOutput().getTopValuesList()
                 : List.of())
         .setOutcome(data.getOutcome().toBuilder().clearOutput())
-        .clearPublication()
         .clearStage()
         .clearPreviousCheckpoint()
         .clearAdopters()
+        .clearRecordSegmentEnds()
         .clearPeerCheckpoint();
+    // Otherwise each deletion of the job's claim must first abort the prepared moves.
+    if (finalState.getState() == JobState.COMPLETED) {
+      data.clearPublication();
+    }
     if (data.hasGraph()) {
       data.setGraph(
           data.getGraph().toBuilder()

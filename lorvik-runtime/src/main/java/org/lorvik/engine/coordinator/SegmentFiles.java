@@ -12,9 +12,9 @@ import org.lorvik.storage.Storage;
 
 /**
  * The archived events, or records, of one job. File {@code prefix + N} is a message file with the
- * {@code segmentLength} entries from index N. Only an ended job's last file has fewer. A name has
- * only one possible content, so a deposed leader's write is harmless. Each file has a replica,
- * unless an earlier release wrote it.
+ * {@code segmentLength} entries from index N. An ended job's last file has fewer, and large records
+ * are split over more files. A name has only one possible content, so a deposed leader's write is
+ * harmless. Each file has a replica, unless an earlier release wrote it.
  */
 record SegmentFiles(Storage storage, String prefix, int segmentLength) {
   private static final String REPLICA_SUFFIX = "-replica";
@@ -30,9 +30,9 @@ record SegmentFiles(Storage storage, String prefix, int segmentLength) {
     }
   }
 
-  /** Reads the segment that contains {@code index}. */
-  HistorySegment readSegment(int index) throws IOException {
-    String location = prefix + (index - index % segmentLength);
+  /** Reads the segment that starts at {@code firstIndex}. */
+  HistorySegment readSegment(int firstIndex) throws IOException {
+    String location = prefix + firstIndex;
     try {
       return readFile(location);
     } catch (IOException exception) {

@@ -40,11 +40,12 @@ final class StatusReports {
     JobDataOrBuilder data = job.getData();
     JobDriver driver = jobs.findDriver(job);
     Stage stage = data.getStage();
+    String reason = data.getState().getReason();
     return JobStatus.newBuilder()
         .setId(data.getId())
         .setSpec(data.getSpec())
         .setState(data.getState().getState())
-        .setReason(data.getState().getReason())
+        .setReason(reason.isEmpty() && driver != null ? driver.describeStall() : reason)
         .setSuperstep(job.getCommittedSuperstep())
         .setCheckpointSuperstep(job.getCheckpointSuperstep())
         .putAllSummary(data.getSummaryMap())
@@ -105,7 +106,10 @@ final class StatusReports {
                       .setInfo(worker)
                       .setAlive(membership.isLive(incarnation))
                       .setDraining(state.isDraining(incarnation))
-                      .addAllShards(shardsByOwner.getOrDefault(incarnation, List.of()))
+                      .addAllShards(
+                          state.isDraining(incarnation)
+                              ? state.findNeededShards(incarnation)
+                              : shardsByOwner.getOrDefault(incarnation, List.of()))
                       .setMetrics(membership.getMetrics(incarnation))
                       .build();
                 });

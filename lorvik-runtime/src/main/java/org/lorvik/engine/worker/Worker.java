@@ -114,6 +114,7 @@ public final class Worker implements WorkerEvents {
     updateCounters(message);
     unacknowledgedHeartbeatCount = 0;
     switch (message.getTypeCase()) {
+      case REPORT_ACTIVITY -> reportActivity(message.getJobNumber());
       case HEARTBEAT -> {
         if (resources.storage() instanceof ReplicatedStorage storage) {
           storage.setUnreachableHosts(Set.copyOf(message.getUnreachableHostsList()));
@@ -178,6 +179,10 @@ public final class Worker implements WorkerEvents {
       return;
     }
     if (message.hasRunTask() || message.hasConfigure() || message.hasPreload()) {
+      WorkerJob previous = jobs.findActiveJob();
+      if (previous == null || previous.getJobNumber() != message.getJobNumber()) {
+        watchdog.abandonOutputCalls();
+      }
       jobs.activateJob(message.getJobNumber(), this::createJob);
       scheduleKeepalive();
     }
@@ -377,6 +382,13 @@ public final class Worker implements WorkerEvents {
     } else {
       onResult.accept(true);
     }
+  }
+
+  private void reportActivity(long jobNumber) {
+    WorkerJob job = jobs.findJob(jobNumber);
+    String activity = job == null ? "" : job.describeActivity(watchdog.describeOldestCall());
+    network.sendToCoordinator(
+        WorkerMessage.newBuilder().setJobNumber(jobNumber).setActivity(activity).build());
   }
 
   private void probeIo(IoStall stall) {

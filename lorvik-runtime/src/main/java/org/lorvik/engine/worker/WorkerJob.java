@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.PeerBlockStore;
@@ -42,6 +43,7 @@ final class WorkerJob {
   private final OverdraftReporter overdrafts;
   private final EpochFence fence;
   private final TaskExecutor taskExecutor;
+  private final ProgramMonitor program;
   private final NavigableMap<Integer, SuperstepRecord> uncommittedRecords = new TreeMap<>();
   private List<ShardAssignment> announcedShards = List.of();
   private @Nullable WorkerEpoch epoch;
@@ -55,6 +57,7 @@ final class WorkerJob {
       TaskSlots taskSlots) {
     this.channel = channel;
     this.resources = resources;
+    this.program = new ProgramMonitor(channel, resources);
     this.fence = fence;
     this.taskExecutor = new TaskExecutor(channel, resources, taskSlots);
     long budgetBytes = config.logBudgetBytes();
@@ -81,7 +84,7 @@ final class WorkerJob {
                 channel.getScheduler()::getMonotonicNanos,
                 this::awaitReadRetry,
                 channel::isClosed,
-                resources.programLoader()));
+                program));
     this.standbyCopier = new StandbyCopier(channel, shards, standbyCopies);
     this.loader =
         new ShardLoader(channel, resources.storage(), shards, executor, this::advanceEpoch);
@@ -143,6 +146,14 @@ final class WorkerJob {
     }
   }
 
+  /** Returns the most specific of {@code ioActivity}, the program's call and the pending work. */
+  String describeActivity(Optional<String> ioActivity) {
+    return ioActivity
+        .or(() -> program.findRunningCall().map(call -> "is in " + call))
+        .or(channel::describeWork)
+        .orElse("");
+  }
+
   void cancelTasks() {
     taskExecutor.cancelAttempts();
   }
@@ -186,8 +197,7 @@ final class WorkerJob {
                       standbyCopies.close();
                       peerBlocks.close();
                       taskExecutor.deleteAllFiles();
-                      resources.logDisk().deleteUnusedFiles();
-                      resources.replicaLogDisk().deleteUnusedFiles();
+                      resources.deleteUnusedLogFiles();
                       resources.pool().freeUnusedBuffers();
                       return true;
                     },
@@ -203,7 +213,12 @@ final class WorkerJob {
     loader.cancelSpeculativeLoads();
     preloader.retainPreloads(List.of());
     overdrafts.disableOverdraft();
-    executor.runCleanup(shards::close);
+    executor.runCleanup(
+        () -> {
+          shards.close();
+          program.releaseProgram();
+        });
+    program.scheduleIsolation();
     channel.getScheduler().replaceComputeThread();
   }
 
@@ -304,7 +319,7 @@ final class WorkerJob {
     // The shards release their segments first, on the compute executor.
     executor.runOnShards(
         () -> true,
-        _ -> runOnLogExecutor(resources.logDisk()::deleteUnusedFiles),
+        _ -> runOnLogExecutor(resources::deleteUnusedLogFiles),
         JobChannel::rethrowFailure);
   }
 

@@ -37,6 +37,7 @@ import org.lorvik.engine.protocol.ProcessState;
 import org.lorvik.engine.transport.ClusterSecret;
 import org.lorvik.engine.transport.Transport;
 import org.lorvik.engine.transport.WorkerConnections;
+import org.lorvik.storage.BlockingCall;
 import org.lorvik.storage.GuardedStorage;
 import org.lorvik.storage.RoutingStorage;
 import org.lorvik.storage.Storage;
@@ -44,7 +45,6 @@ import org.lorvik.storage.Storage;
 /** A running coordinator: its state machine, replicated log and worker port. */
 public final class CoordinatorProcess implements AutoCloseable {
   private static final int NETWORK_THREAD_COUNT = 4;
-  private static final int BACKGROUND_THREAD_COUNT = 16;
 
   private final ProcessResources resources;
   private final Storage storage;
@@ -68,12 +68,13 @@ public final class CoordinatorProcess implements AutoCloseable {
       resources.lockDirectory(options.dataDirectory());
       LocalJars.deleteCopies(options.dataDirectory());
       Storage storage = resources.addResource(new RoutingStorage());
-      // Storage calls may occupy all background threads.
       ExecutorService probeThread =
           resources.addResource(
               Executors.newSingleThreadExecutor(
                   Thread.ofPlatform().name("process-probe").daemon().factory()));
-      EventThread eventThread = resources.addResource(new EventThread(BACKGROUND_THREAD_COUNT));
+      // A hung mount keeps a few threads per job, so with any limit it would stop all jobs.
+      EventThread eventThread =
+          resources.addResource(new EventThread(EventThread.UNLIMITED_THREAD_COUNT));
       Transport transport = resources.addResource(new Transport(secret, NETWORK_THREAD_COUNT));
       transport.setHeartbeatTimeout(options.heartbeatTimeoutMillis());
       // Raft has its own thread, so that its heartbeats never wait for the workers' traffic.
@@ -90,6 +91,9 @@ public final class CoordinatorProcess implements AutoCloseable {
               transport,
               new InetSocketAddress(options.bindHost(), address.workerPort()),
               eventThread);
+      if (options.probesProcesses()) {
+        workers.listenForStops(worker -> findProcess(worker).isEmpty(), probeThread);
+      }
       Coordinator stateMachine =
           new Coordinator(
               new CoordinatorConfig(
@@ -171,12 +175,23 @@ public final class CoordinatorProcess implements AutoCloseable {
         + (Files.exists(namespace) ? " " + Files.readSymbolicLink(namespace) : "");
   }
 
+  /** Returns the worker's process if this host's /proc lists it. */
+  private static Optional<ProcessIdentity> findProcess(WorkerInfo worker) {
+    return ProcessIdentity.findProcess(worker.getPid())
+        .filter(process -> process.startTicks() == worker.getStartTicks());
+  }
+
   private record Network(
       ReplicatedLog log, WorkerConnections workers, Executor probeThread, Executor eventThread)
       implements CoordinatorNetwork {
     @Override
     public void proposeCommand(Command command, Runnable onApplied) {
       log.proposeCommand(command, onApplied);
+    }
+
+    @Override
+    public List<BlockingCall> listPendingCalls() {
+      return BlockingCall.listPendingCalls();
     }
 
     @Override
@@ -209,10 +224,9 @@ public final class CoordinatorProcess implements AutoCloseable {
       probeThread.execute(
           () -> {
             ProcessState state =
-                ProcessIdentity.findProcess(worker.getPid())
-                    .filter(process -> process.startTicks() == worker.getStartTicks())
+                findProcess(worker)
                     .map(process -> process.isBusy() ? ProcessState.BUSY : ProcessState.IDLE)
-                    .orElse(ProcessState.UNKNOWN);
+                    .orElse(workers.isStopped(worker) ? ProcessState.IDLE : ProcessState.UNKNOWN);
             eventThread.execute(() -> onResult.accept(state));
           });
     }
