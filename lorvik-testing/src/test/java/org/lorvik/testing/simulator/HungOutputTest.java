@@ -99,14 +99,22 @@ class HungOutputTest {
     submitJob(OUTPUT);
     runEventsUntil(() -> getJob(0).hasOutcome());
     cluster.storage.startOutage(SECOND, 1);
-    runEventsUntil(() -> getJob(0).hasPublication());
+    // The moves are done, and their confirmation is not yet proposed.
+    runEventsUntil(() -> cluster.storage.files.listDirectory(OUTPUT).size() > 1);
     assertThat(getState(0)).isEqualTo(JobState.PAUSED);
+    List<String> accessedLocations = new ArrayList<>();
+    cluster.storage.errorInjector =
+        location -> {
+          accessedLocations.add(location);
+          return Optional.empty();
+        };
 
     cancelFirstJob();
     runEventsUntil(() -> cluster.queue.getTime() > 30 * SECOND);
 
     assertThat(getState(0)).isEqualTo(JobState.CANCELLED);
-    assertThat(cluster.storage.files.getStatus(OUTPUT + "/_SUCCESS")).isEmpty();
+    assertThat(getJob(0).getPublication().getMovedFilesDigest()).isNotEmpty();
+    assertThat(accessedLocations).doesNotContain(OUTPUT + "/_SUCCESS");
   }
 
   @Test
