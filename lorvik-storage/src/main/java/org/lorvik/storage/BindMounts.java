@@ -37,4 +37,31 @@ final class BindMounts {
     }
     return location;
   }
+
+  /**
+   * Returns whether the innermost of {@code mountPoints} has an unknown source, or one that
+   * overlaps the source of a mount at another location.
+   */
+  static boolean mayHaveOtherMount(Path mountTable, List<String> mountPoints) throws IOException {
+    String location = MountPoint.findInnermostLocation(mountPoints);
+    List<String> sources =
+        mountPoints.stream()
+            .map(MountPoint::parseText)
+            .filter(known -> known.location().equals(location) && !known.source().isEmpty())
+            .map(MountPoint::source)
+            .toList();
+    if (sources.isEmpty()) {
+      return !mountPoints.isEmpty();
+    }
+    return MountTable.readTable(mountTable).mounts().stream()
+        .filter(mount -> !mount.location().equals(location))
+        .map(Mount::source)
+        .anyMatch(
+            other ->
+                sources.stream()
+                    .anyMatch(
+                        source ->
+                            Locations.isWithin(other, source)
+                                || Locations.isWithin(source, other)));
+  }
 }

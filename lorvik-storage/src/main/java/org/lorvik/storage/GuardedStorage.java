@@ -169,6 +169,11 @@ public final class GuardedStorage implements ReplicatedStorage {
   }
 
   @Override
+  public boolean mayHaveOtherMount(String location) throws IOException {
+    return storage.mayHaveOtherMount(location);
+  }
+
+  @Override
   public void addMountPoints(List<String> mountPoints) {
     storage.addMountPoints(mountPoints);
   }

@@ -17,10 +17,11 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Selects the backend by the location's scheme. Remote backends are loaded on first use. */
 public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
+  private static final Path MOUNT_TABLE = Path.of("/proc/self/mountinfo");
+
   private static final int MAX_FILE_NAME_BYTES = 255;
 
-  private final MountGuard mounts =
-      new MountGuard(Path.of("/proc/self/mountinfo"), Path.of("/etc/fstab"));
+  private final MountGuard mounts = new MountGuard(MOUNT_TABLE, Path.of("/etc/fstab"));
   private final Storage fileStorage = new GuardedStorage(new FileStorage(), mounts);
   private final Map<String, Storage> remoteBackends = new ConcurrentHashMap<>();
   private boolean isClosed;
@@ -57,9 +58,12 @@ public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
   @Override
   public String resolveLocation(String location) throws IOException {
     String target = resolveInBackend(location);
-    return target.startsWith("file:")
-        ? BindMounts.resolveLocation(Path.of("/proc/self/mountinfo"), target)
-        : target;
+    return target.startsWith("file:") ? BindMounts.resolveLocation(MOUNT_TABLE, target) : target;
+  }
+
+  @Override
+  public boolean mayHaveOtherMount(String location) throws IOException {
+    return BindMounts.mayHaveOtherMount(MOUNT_TABLE, listMountPoints(location));
   }
 
   @Override

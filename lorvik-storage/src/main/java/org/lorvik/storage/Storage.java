@@ -162,6 +162,14 @@ public interface Storage {
     return List.of();
   }
 
+  /**
+   * Returns whether another mount may show files of the mount that {@code location} is known to be
+   * on, even if that one is gone. Never blocks.
+   */
+  default boolean mayHaveOtherMount(String location) throws IOException {
+    return false;
+  }
+
   /** Adds results of {@link #listMountPoints} from another process. Never blocks. */
   default void addMountPoints(List<String> mountPoints) {}
 

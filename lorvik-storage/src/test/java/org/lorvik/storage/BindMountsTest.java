@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,5 +42,21 @@ class BindMountsTest {
       throws IOException {
     Path table = Files.writeString(directory.resolve("mountinfo"), TABLE);
     assertThat(BindMounts.resolveLocation(table, "file:" + path)).isEqualTo("file:" + expectedPath);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/gone, server:/export, true",
+    "/gone, server:/export/second/child, true",
+    "/gone, '', true",
+    "/gone, server:/export/fourth, false",
+    "/second, server:/export/second, false"
+  })
+  void findsRemainingMountOfSource(
+      String path, String source, boolean expected, @TempDir Path directory) throws IOException {
+    Path table = Files.writeString(directory.resolve("mountinfo"), TABLE);
+    String mountPoint = new MountPoint("file:" + path, source).encodeText();
+
+    assertThat(BindMounts.mayHaveOtherMount(table, List.of(mountPoint))).isEqualTo(expected);
   }
 }

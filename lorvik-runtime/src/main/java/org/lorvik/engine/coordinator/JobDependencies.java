@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.lorvik.engine.job.NestedLocations;
 import org.lorvik.engine.job.ResolvedLocations;
 import org.lorvik.engine.proto.JobData;
@@ -92,7 +91,7 @@ final class JobDependencies {
             && (!hasUnknownOutput || hasOnlyFinalInputs(storage, job))) {
           indexes.add(earlierJobs.size());
         }
-        // A link on its absent share may lead anywhere.
+        // A link on its absent share, or another mount of it, may give that output any name.
         hasUnknownOutput |= output.isEmpty();
         earlierJobs.add(job);
       }
@@ -117,9 +116,19 @@ final class JobDependencies {
     try {
       return Optional.of(storage.resolveLocation(job.getSpec().getOutputLocation()));
     } catch (AbsentStorageException _) {
-      return Stream.of(job.getClaim().getResolvedLocation(), job.getResolvedOutput())
-          .filter(location -> !location.isEmpty())
-          .findFirst();
+      String claimed = job.getClaim().getResolvedLocation();
+      String recorded = claimed.isEmpty() ? job.getResolvedOutput() : claimed;
+      return recorded.isEmpty() ? Optional.empty() : resolveRecordedOutput(storage, recorded);
+    }
+  }
+
+  /** A resolved name depends on the mounts, which have changed since {@code location} was one. */
+  private static Optional<String> resolveRecordedOutput(Storage storage, String location)
+      throws IOException {
+    try {
+      return Optional.of(storage.resolveLocation(location));
+    } catch (AbsentStorageException _) {
+      return storage.mayHaveOtherMount(location) ? Optional.empty() : Optional.of(location);
     }
   }
 
