@@ -13,6 +13,7 @@ HANG_MS = 900_000
 
 def require_next_job(cluster, first_id, next_id, timeout_seconds):
     next_job = cluster.wait_for_job(next_id, timeout_seconds=timeout_seconds)
+    time.sleep(2)  # The hung job gets the workers back.
     first_job = cluster.get_job(first_id)
     print(describe_job(first_job), describe_job(next_job), sep="\n")
     if next_job["state"] != "COMPLETED":

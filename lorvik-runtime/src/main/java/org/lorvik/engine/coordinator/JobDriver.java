@@ -34,6 +34,8 @@ final class JobDriver {
   private @Nullable JobMaster master;
   private @Nullable StageDriver stages;
   private @Nullable EpochDriver epochs;
+  // Lasts until the leader's call returns, so that no new epoch blocks further threads.
+  private boolean isOutputHung;
   private long lastUnblockedMillis;
   private long nextClaimCheckMillis = Long.MIN_VALUE;
 
@@ -113,6 +115,7 @@ final class JobDriver {
   /** Starts whatever the current state allows. Safe to call at any time. */
   void advanceJob() {
     progress.requestActivities();
+    isOutputHung = (isOutputHung || !hasRecentProgress()) && !describeOutputStall().isEmpty();
     updateStallReason();
     boolean canProceed = claimer.advanceClaim();
     if (job.getData().hasOutcome()) {
@@ -129,6 +132,8 @@ final class JobDriver {
             "%d workers are alive, but the job needs at least %d".formatted(liveCount, minWorkers));
       } else if (!claimer.getAbsenceReason().isEmpty()) {
         job.proposeState(JobState.PAUSED, claimer.getAbsenceReason());
+      } else if (isOutputHung) {
+        job.proposeState(JobState.PAUSED, describeOutputStall());
       } else if (!isActive()) {
         String activeId = Objects.requireNonNull(cluster.getActiveJob()).getData().getId();
         job.proposeState(
@@ -156,7 +161,7 @@ final class JobDriver {
         : membership.getLiveCount() < job.getReplicated().getMinWorkerCount()
             || memory.lacksMemory()
             || !claimer.getAbsenceReason().isEmpty()
-            || (!hasRecentProgress() && !describeOutputStall().isEmpty())
+            || isOutputHung
             || (stages != null && stages.isBlockedByExits())
             || (epochs != null && epochs.isBlockedByExits());
   }
