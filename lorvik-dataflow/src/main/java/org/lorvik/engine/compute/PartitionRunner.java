@@ -140,7 +140,8 @@ public final class PartitionRunner implements AutoCloseable {
     if (throwable instanceof JobFailedException
         || throwable instanceof PartitionTopology.EdgeLoadException) {
       throw (RuntimeException) throwable;
-    } else if (throwable instanceof InternalError error) {
+    } else if (throwable instanceof InternalError error
+        && String.valueOf(error.getMessage()).contains("unsafe memory access")) {
       // The JVM reports a disk error in the mapped spill file this way.
       throw error;
     } else if (throwable != null) {

@@ -80,18 +80,21 @@ public final class InstanceHeap {
     }
   }
 
-  /** An instance may be one array, which cannot span two spaces of a generational heap. */
+  /**
+   * An instance or the shared data may be one array, which cannot span two spaces of a generational
+   * heap.
+   */
   private static long measureUsableBytes(ProgramHeap heap) {
-    if (heap.getInstanceBytes() == 0) {
-      return Long.MAX_VALUE;
-    }
     long[] spaceBytes =
         ManagementFactory.getMemoryPoolMXBeans().stream()
             .filter(pool -> pool.getType() == MemoryType.HEAP)
             .mapToLong(pool -> pool.getUsage().getMax() / 100 * MAX_SPACE_PERCENT)
             .sorted()
             .toArray();
-    return sumWholeInstances(heap, spaceBytes);
+    long largestBytes = spaceBytes[spaceBytes.length - 1];
+    return heap.getInstanceBytes() == 0 || heap.getSharedBytes() > largestBytes
+        ? largestBytes
+        : sumWholeInstances(heap, spaceBytes);
   }
 
   /** The shared bytes are in the last, and largest, of {@code spaceBytes}. */

@@ -55,7 +55,8 @@ public final class ProgramClass {
       return load(spec, new JarClassLoader(jar, jarDirectory));
     } catch (LocalJars.CopyException exception) {
       throw Failures.reclassifyFailure(
-          Failures.classifyFailure(exception), Failure.Kind.WORKER_FAULT);
+          Failures.classifyFailure(exception).toBuilder().setIsJarCopy(true).build(),
+          Failure.Kind.WORKER_FAULT);
     }
   }
 

@@ -48,7 +48,7 @@ final class DelimiterCheck {
             // A header's singular name confirms one id per row.
             && (layout.header.isEmpty()
                 || (layout.columns.target() != Columns.NONE
-                    && layout.header.get(layout.columns.target()).matches("(?i).*(s|list)")));
+                    && layout.header.get(layout.columns.target()).matches("(?i).*([^su]s|list)")));
     isEnabled =
         !layout.delimiterSample.isEmpty()
             && layout.header.isEmpty()

@@ -3,6 +3,7 @@ package org.lorvik.formats.input;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.xerial.snappy.Snappy;
+import org.xerial.snappy.SnappyError;
 
 /** The native Snappy library that the launcher selects. */
 public final class SnappyLibrary {
@@ -17,7 +18,11 @@ public final class SnappyLibrary {
   public static synchronized void loadLibrary() {
     String directory = System.getProperty(PATH_PROPERTY);
     if (directory != null && Files.isDirectory(Path.of(directory))) {
-      var _ = Snappy.maxCompressedLength(0);
+      try {
+        var _ = Snappy.maxCompressedLength(0);
+      } catch (LinkageError | SnappyError _) {
+        // The first use fails too, with this cause. Other work needs no Snappy.
+      }
     }
     System.clearProperty(PATH_PROPERTY);
   }

@@ -53,6 +53,7 @@ class TextEvidenceTest {
       textBlock =
           """
           target_user_id,source_user_id / 2,1 ! 1>2
+          from_address,to_address / s://a,s://b?u=x|s://c ! s://a>s://b?u=x|s://c
           to_account,from_account,value / 2,1,5 ! 1>2:5.0
           targets,sources,weights / 2,1,5 ! 1>2:5.0
           userTo,userFrom / b,a ! a>b

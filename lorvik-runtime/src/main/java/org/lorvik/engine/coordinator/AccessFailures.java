@@ -3,11 +3,13 @@ package org.lorvik.engine.coordinator;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.lorvik.engine.job.Failures;
@@ -53,6 +55,7 @@ final class AccessFailures {
   private final Map<String, Long> lastFailureMillisByWorkerId = new HashMap<>();
   // The workers that could not plan the first stage, in the order of their last failures.
   private final SequencedSet<String> failedPlannerIds = new LinkedHashSet<>();
+  private final Set<String> idsWithoutJar = new HashSet<>();
   private long firstPlanningFailureMillis;
   private boolean isProbing;
 
@@ -163,6 +166,19 @@ final class AccessFailures {
         () -> canRepeatRequest(failure, locations),
         onResult,
         _ -> onResult.accept(false));
+  }
+
+  /**
+   * Records that {@code worker} cannot copy the jar. Returns whether another worker may be able to,
+   * and an eviction costs no other job its partitions.
+   */
+  boolean recordJarFailure(WorkerInfo worker, ClusterState cluster) {
+    idsWithoutJar.add(worker.getId());
+    return membership.getUsableWorkers().stream()
+            .anyMatch(other -> !idsWithoutJar.contains(other.getId()))
+        && cluster.getStartedJobs().stream()
+            .filter(other -> !other.equals(job.getReplicated()))
+            .allMatch(other -> other.getShardsOf(worker.getIncarnation()).isEmpty());
   }
 
   /** Forgets the fault of {@code worker} if {@code message} reports the work that had failed. */

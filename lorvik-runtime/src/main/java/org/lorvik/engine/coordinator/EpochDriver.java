@@ -148,6 +148,8 @@ final class EpochDriver {
       accessFailures.observeRetry(worker, failure);
       accessFailures.observeProgress(worker, message);
       current.handleMessage(worker, message);
+    } else if (failure.getIsJarCopy() && !accessFailures.recordJarFailure(worker, cluster)) {
+      scheduleNewEpoch(current, "worker " + worker.getId() + " " + failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.WORKER_FAULT) {
       membership.quarantineWorker(worker.getIncarnation(), failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.DAMAGED_EDGES) {
