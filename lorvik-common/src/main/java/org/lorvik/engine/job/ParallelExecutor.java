@@ -24,9 +24,9 @@ public final class ParallelExecutor implements AutoCloseable {
   private final int threadCount;
   private volatile ExecutorService threads;
 
-  private ParallelExecutor(int threadCount) {
+  ParallelExecutor(int threadCount, ExecutorService threads) {
     this.threadCount = threadCount;
-    this.threads = createThreads(threadCount);
+    this.threads = threads;
   }
 
   private static ExecutorService createThreads(int threadCount) {
@@ -48,7 +48,7 @@ public final class ParallelExecutor implements AutoCloseable {
 
   /** Creates an executor. With a {@code threadCount} of 1 it starts no thread. */
   public static ParallelExecutor create(int threadCount) {
-    return new ParallelExecutor(threadCount);
+    return new ParallelExecutor(threadCount, createThreads(threadCount));
   }
 
   public int getThreadCount() {
@@ -65,16 +65,15 @@ public final class ParallelExecutor implements AutoCloseable {
     int extraThreadCount = Math.clamp(count, 1, threadCount) - 1;
     AtomicInteger startedCount = new AtomicInteger();
     Semaphore finishedThreads = new Semaphore(0);
-    for (int thread = 0; thread < extraThreadCount; thread++) {
-      threads.execute(
-          () -> {
-            int threadIndex = startedCount.incrementAndGet();
-            if (threadIndex <= extraThreadCount) {
-              runIterations(threadIndex, count, body, nextIndex, failure);
-              finishedThreads.release();
-            }
-          });
-    }
+    submitTasks(
+        extraThreadCount,
+        () -> {
+          int threadIndex = startedCount.incrementAndGet();
+          if (threadIndex <= extraThreadCount) {
+            runIterations(threadIndex, count, body, nextIndex, failure);
+            finishedThreads.release();
+          }
+        });
     runIterations(0, count, body, nextIndex, failure);
     // A short loop ends before its threads have woken, and does not wait for them.
     finishedThreads.acquireUninterruptibly(startedCount.getAndSet(extraThreadCount));
@@ -114,6 +113,17 @@ public final class ParallelExecutor implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdown();
+  }
+
+  private void submitTasks(int taskCount, Runnable task) {
+    try {
+      for (int index = 0; index < taskCount; index++) {
+        threads.execute(task);
+      }
+    } catch (OutOfMemoryError _) {
+      // The operating system refused a thread, so the loop runs on fewer. Throwing would let the
+      // caller free the buffers of the tasks that have started.
+    }
   }
 
   private static void runIterations(
