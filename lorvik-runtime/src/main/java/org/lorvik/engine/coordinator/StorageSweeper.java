@@ -49,6 +49,7 @@ final class StorageSweeper {
   /** Returns the work that deletes everything that {@code job} wrote, except published files. */
   static Callable<Boolean> prepareDeletion(LeaderContext context, JobDataOrBuilder job) {
     Storage storage = context.getStorage();
+    boolean hasS3Claim = job.hasClaim() && job.getSpec().getOutputLocation().startsWith("s3:");
     JobLocations locations = context.getJobLocations(job);
     OutputClaim claim = context.getOutputClaim(job);
     Map<String, String> tokens =
@@ -63,6 +64,10 @@ final class StorageSweeper {
           storage.abortMoves(locations.stagingDirectory(), claim.output(), moves);
         }
         claim.releaseClaims();
+        if (hasS3Claim) {
+          // After an interrupted deletion the claim may have only uploads, which no listing shows.
+          storage.deleteRecursively(locations.stagingDirectory());
+        }
       } finally {
         storage.deleteRecursively(locations.jobDirectory());
       }
