@@ -7,8 +7,18 @@
 | It accepted a job that failed for repeated exits | Removed [earlier](bug-five-exits-fail-job.md). 2 of 12,000 seeds then failed, because the injector killed the owner promptly after five starts, which no leader can tell from a program that ends its JVM. It now delays its faults after the fourth. |
 | It accepts an eviction for a storage outage during a superstep | Kept. A real worker blocks, but simulated work cannot. |
 | It accepts a failure for memory | Kept for a first placement, which does not fit or has a refused allocation |
-| `PromiseChecker` skips confinement after a damaged checkpoint or log | Only if the replica is damaged too, which the fault model excludes |
+| `PromiseChecker` skips confinement after a damaged checkpoint or log | Only once a recovery has returned to an older checkpoint after damage to both copies, which the fault model excludes. A damaged log excuses nothing. |
+| It accepted any number of evictions after one fault, even `SIGCONT` | Each fault explains one eviction of its target |
 | Both accept that a running recovery restarts, or that an adopter gives its partitions up | Kept; see [W-4 and W-5](weaker-promises.md) |
 
 The mutation `pull-needs-a-common-value` fails no seed because a bitmap of senders needs an undirected graph or a channel in both directions. Only `wcc` has one there.
 `MonotoneChannelTest.largeFrontierWithDifferentValuesIsNotSentAsBitmap` fails without the rule.
+
+## Tests that were changed after failures
+
+| Test | Does it hide a bug? |
+|---|---|
+| `ManyWorkersTest` failed on 2 cores | It showed one, the eviction of a starved worker, which is [fixed on other hosts too](bug-starved-remote-worker.md). It passed once at a load average above 50 on 32 cores, and was not run on 2 again. |
+| The consensus tests run one at a time | None found, by reading. Each member's write buffer takes 66 MiB of direct memory, and only tests put several members in one JVM. |
+| `FencingTest` avoided the default delivery | No: `ignoresStaleSenderWithDefaultDelivery` runs it on real processes. Only the simulator asserts that a stale attached batch is dropped, since no metric counts those. |
+| `ClusteringTest`, `SectionPackerTest` and `ChangeCodecTest` had fewer tries | No. They have their earlier counts again, and pass. |

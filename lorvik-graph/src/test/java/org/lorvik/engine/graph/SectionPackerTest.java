@@ -44,7 +44,7 @@ class SectionPackerTest {
     }
   }
 
-  @Property(tries = 100, seed = "1")
+  @Property(tries = 200, seed = "1")
   void unpackingRestoresFieldsOfEveryWidth(@ForAll long seed) throws IOException {
     Random random = new Random(seed);
     int bitCount = random.nextInt(41);

@@ -58,7 +58,7 @@ class ClusteringTest {
     assertThat(NativeAllocator.getAllocatedBytes()).isEqualTo(allocatedBytes);
   }
 
-  @Property(tries = 10, seed = "2")
+  @Property(tries = 30, seed = "2")
   void stringIdsKeepTheirSortedNumbers(@ForAll long seed) throws IOException {
     Random random = new Random(seed);
     // Numbers of equal length sort like their strings.

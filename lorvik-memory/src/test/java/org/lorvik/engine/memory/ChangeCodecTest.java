@@ -9,7 +9,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class ChangeCodecTest {
-  @Property(tries = 200, seed = "1")
+  @Property(tries = 300, seed = "1")
   void decodingRestoresTheSelectedDifferences(@ForAll long seed, @ForAll boolean selectsAll) {
     Random random = new Random(seed);
     long[] differences = new long[1 + random.nextInt(1 << random.nextInt(19))];

@@ -66,7 +66,7 @@ final class RecordCommand implements Callable<Integer> {
       for (int index = 0; !Files.exists(stopFile); index++) {
         Path file = directory.resolve("job-%05d.jsonl".formatted(index));
         try (JobRecorder job = workload.startRandomJob(client, index, random, minJobMillis)) {
-          job.recordFault("EXTERNAL", History.Fault.ANY_TARGET);
+          job.recordFault(History.Fault.EXTERNAL, History.Fault.ANY_TARGET);
           try {
             report.checkHistory(file, job.finishRecording());
           } finally {

@@ -52,6 +52,9 @@ public final class History {
   public record Fault(String type, String target) {
     public static final String ANY_TARGET = "*";
 
+    /** Any number of faults that the recorder does not know. */
+    public static final String EXTERNAL = "EXTERNAL";
+
     /** The one fault after which healthy partitions may restart. */
     public static final String DAMAGE_CHECKPOINT_AND_REPLICA = "DAMAGE_CHECKPOINT_AND_REPLICA";
   }

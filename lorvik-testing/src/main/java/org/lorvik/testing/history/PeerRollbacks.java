@@ -13,15 +13,13 @@ final class PeerRollbacks {
   private static final int TOLERATED_LOSS_COUNT = 3;
 
   private final int partitionCount;
-  private final boolean hasDamagedDisk;
   private final Set<Integer> restoredPartitions = new HashSet<>();
   // Both count from the last peer checkpoint.
   private final Set<Integer> lostPartitions = new HashSet<>();
   private int lossCount;
 
-  PeerRollbacks(int partitionCount, boolean hasDamagedDisk) {
+  PeerRollbacks(int partitionCount) {
     this.partitionCount = partitionCount;
-    this.hasDamagedDisk = hasDamagedDisk;
   }
 
   /** Takes the next event, and returns the partitions that it may roll back. */
@@ -52,9 +50,7 @@ final class PeerRollbacks {
       return Set.of();
     }
     boolean exceedsParity =
-        lossCount > TOLERATED_LOSS_COUNT
-            || lostPartitions.size() == partitionCount
-            || hasDamagedDisk;
+        lossCount > TOLERATED_LOSS_COUNT || lostPartitions.size() == partitionCount;
     Set<Integer> partitions = exceedsParity ? Set.copyOf(restoredPartitions) : Set.of();
     restoredPartitions.clear();
     return partitions;

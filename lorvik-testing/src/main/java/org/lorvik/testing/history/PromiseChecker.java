@@ -24,9 +24,10 @@ public final class PromiseChecker {
   private final List<OutputSnapshot> outputs;
   private final JobStatus lastStatus;
   private final boolean isCompleted;
-  private final boolean hasLostCheckpoint;
   private final Map<Integer, Integer> lossCounts = new HashMap<>();
   private final List<Violation> violations = new ArrayList<>();
+  // Whether a recovery has returned to an older checkpoint, after both copies of one were damaged.
+  private boolean hasLostCheckpoint;
 
   private PromiseChecker(History history) {
     this.history = history;
@@ -39,7 +40,6 @@ public final class PromiseChecker {
     this.outputs = history.getValues(History.Kind.OUTPUT, OutputSnapshot.class);
     this.lastStatus = statuses.getLast();
     this.isCompleted = statuses.stream().anyMatch(status -> status.state() == JobState.COMPLETED);
-    this.hasLostCheckpoint = hasFault(History.Fault.DAMAGE_CHECKPOINT_AND_REPLICA);
     for (JobEvent event : history.getEvents("worker_lost")) {
       event.getPartitions("partitions").forEach(id -> lossCounts.merge(id, 1, Integer::sum));
     }
@@ -81,14 +81,10 @@ public final class PromiseChecker {
 
   private void checkConfinedRecovery() {
     var claim = Violation.Claim.CONFINED_RECOVERY;
-    if (hasLostCheckpoint) {
-      return;
-    }
     Set<Integer> lostPartitions = new HashSet<>();
     Set<Integer> recoveringPartitions = new HashSet<>();
     boolean hasMemoryShortage = false;
-    var rollbacks =
-        new PeerRollbacks(expected.computeCounts().size(), hasFault("DAMAGE_LOG_AND_REPLICA"));
+    var rollbacks = new PeerRollbacks(expected.computeCounts().size());
     long checkpoint = -1;
     for (JobEvent event : history.getEvents()) {
       for (int id : rollbacks.addEvent(event)) {
@@ -105,11 +101,14 @@ public final class PromiseChecker {
         case "recovery_completed" -> recoveringPartitions.clear();
         case "worker_lost" -> lostPartitions.addAll(event.getPartitions("partitions"));
         case "recovery_started" -> {
-          checkEqual(
-              claim,
-              "the restored checkpoint",
-              checkpoint,
-              event.hasField("checkpoint_superstep") ? event.getLong("checkpoint_superstep") : -1);
+          long restoredCheckpoint =
+              event.hasField("checkpoint_superstep") ? event.getLong("checkpoint_superstep") : -1;
+          if (restoredCheckpoint < checkpoint
+              && hasFault(History.Fault.DAMAGE_CHECKPOINT_AND_REPLICA)) {
+            hasLostCheckpoint = true;
+            return;
+          }
+          checkEqual(claim, "the restored checkpoint", checkpoint, restoredCheckpoint);
           for (int id : listAssignedPartitions(event)) {
             // An adopter that lacks memory gives up the partitions that it is still recovering.
             boolean isRevoked = hasMemoryShortage && recoveringPartitions.contains(id);
@@ -297,17 +296,24 @@ public final class PromiseChecker {
 
   /** Without this check, an engine could keep promise 2 by declaring healthy workers lost. */
   private void checkEvictions() {
+    if (hasFault(History.Fault.EXTERNAL)) {
+      return;
+    }
     // Only earlier faults count, because a drained worker, for example, is killed later anyway.
-    Set<String> targets = new HashSet<>();
+    // Each explains one eviction of its target.
+    Map<String, Integer> faultCounts = new HashMap<>();
+    Map<String, Integer> evictionCounts = new HashMap<>();
     for (History.Entry entry : history.getEntries(History.Kind.FAULT, History.Kind.EVENT)) {
       if (entry.kind() == History.Kind.FAULT) {
-        targets.add(entry.getValue(History.Fault.class).target());
+        History.Fault fault = entry.getValue(History.Fault.class);
+        faultCounts.merge(fault.target(), fault.type().equals("SIGCONT") ? 0 : 1, Integer::sum);
         continue;
       }
       JobEvent event = entry.getEvent();
       if (event.getType().equals("worker_lost")
-          && !targets.contains(History.Fault.ANY_TARGET)
-          && !targets.contains(event.getString("worker"))) {
+          && evictionCounts.merge(event.getString("worker"), 1, Integer::sum)
+              > faultCounts.getOrDefault(event.getString("worker"), 0)
+                  + faultCounts.getOrDefault(History.Fault.ANY_TARGET, 0)) {
         addViolation(Violation.Claim.NO_FALSE_EVICTION, "no fault caused " + event.json());
       }
     }

@@ -88,6 +88,43 @@ final class PromiseCheckerTest {
         .containsExactly(Violation.Claim.NO_FALSE_EVICTION);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "SIGKILL, w1, 1",
+    "KILL_ALL, *, 1",
+    "EXTERNAL, *, 0",
+    "SIGCONT, w1, 2",
+    "SIGKILL, w0, 2"
+  })
+  void acceptsOneEvictionPerFault(String type, String target, int violationCount)
+      throws IOException {
+    List<String> lines = createLines();
+    lines.add(formatFault(type, target));
+    for (int index = 0; index < 2; index++) {
+      String event =
+          "{\"type\":\"worker_lost\",\"worker\":\"w1\",\"partitions\":[%d]}".formatted(index);
+      lines.add(formatEntry(99, "EVENT", event));
+    }
+    assertThat(findViolations(lines))
+        .filteredOn(violation -> violation.claim() == Violation.Claim.NO_FALSE_EVICTION)
+        .hasSize(violationCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, true", "0, false"})
+  void acceptsRollbackAfterDamagedCheckpointOnlyToOlderOne(int superstep, boolean isAccepted)
+      throws IOException {
+    List<String> lines = createLines();
+    lines.add(formatFault(History.Fault.DAMAGE_CHECKPOINT_AND_REPLICA, "storage"));
+    String event =
+        "{\"type\":\"recovery_started\",\"checkpoint_superstep\":%d,\"assignments\":{\"w0\":[0]}}"
+            .formatted(superstep);
+    lines.add(formatEntry(99, "EVENT", event));
+    assertThat(findViolations(lines))
+        .filteredOn(violation -> violation.claim() == Violation.Claim.CONFINED_RECOVERY)
+        .hasSize(isAccepted ? 0 : 1);
+  }
+
   @Test
   void acceptsRepeatedDecreaseDuringOneRecovery() throws IOException {
     List<String> lines = createLines();
@@ -162,6 +199,7 @@ final class PromiseCheckerTest {
             """
                 .formatted(partition);
     List<String> lines = createLines();
+    lines.add(formatFault("DAMAGE_LOG_AND_REPLICA", "w1"));
     events.lines().forEach(event -> lines.add(formatEntry(99, "EVENT", event)));
     assertThat(findViolations(lines))
         .filteredOn(violation -> violation.claim() == Violation.Claim.CONFINED_RECOVERY)
@@ -201,6 +239,10 @@ final class PromiseCheckerTest {
         formatEntry(9, "EVENT_LOG", "{\"events\":[" + EVENTS.strip().replace('\n', ',') + "]}"));
     lines.add(formatEntry(99, "OUTPUT", OUTPUT));
     return lines;
+  }
+
+  private static String formatFault(String type, String target) {
+    return formatEntry(99, "FAULT", Json.GSON.toJson(new History.Fault(type, target)));
   }
 
   private static String formatEntry(long timeMs, String kind, String data) {
