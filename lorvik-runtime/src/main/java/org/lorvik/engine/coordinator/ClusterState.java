@@ -155,6 +155,17 @@ final class ClusterState {
     return !findNeededShards(incarnation).isEmpty();
   }
 
+  /** Returns whether the worker has partitions that are needed, and are not being recovered. */
+  boolean ownsHealthyShards(long incarnation) {
+    return unfinishedJobs.stream()
+        .anyMatch(
+            job ->
+                !job.getData().hasOutcome()
+                    && !job.getData()
+                        .getRecoveringShardsList()
+                        .containsAll(job.getShardsOf(incarnation)));
+  }
+
   Collection<ReplicatedJob> getJobs() {
     return jobs.values();
   }

@@ -430,7 +430,7 @@ final class EpochDriver {
               barrier = null;
               membership.logUnreachablePeer(reporter, peer);
               peerFaults
-                  .startRedelivery(membership::isResponding)
+                  .startRedelivery(membership::isResponding, cluster::ownsHealthyShards)
                   .ifPresent(
                       incarnation ->
                           membership.quarantineWorker(incarnation, PeerFaults.EVICTION_CAUSE));
