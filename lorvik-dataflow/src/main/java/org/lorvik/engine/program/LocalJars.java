@@ -24,6 +24,15 @@ public final class LocalJars {
   private static final String FILE_SUFFIX = ".tmp";
   private static final int BUFFER_BYTES = 256 << 10;
 
+  /** A failure of the local disk, as opposed to the jar's storage. */
+  static final class CopyException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    CopyException(Path directory, IOException cause) {
+      super("cannot copy the jar to " + directory + ": " + cause, cause);
+    }
+  }
+
   private LocalJars() {}
 
   /**
@@ -53,6 +62,8 @@ public final class LocalJars {
         byteCount += bytes.length;
         try (var _ = BlockingCall.startCall(Operation.WRITE, getLocation(directory), byteCount)) {
           Files.write(path, bytes, StandardOpenOption.APPEND);
+        } catch (IOException exception) {
+          throw new CopyException(directory, exception);
         }
       }
       try (var _ = BlockingCall.startCall(Operation.READ, getLocation(directory), byteCount)) {
@@ -74,7 +85,7 @@ public final class LocalJars {
       return Files.createTempFile(Files.createDirectories(directory), FILE_PREFIX, FILE_SUFFIX);
     } catch (IOException exception) {
       // Unwrapped, it would be reported as a missing or forbidden file of the job.
-      throw new IOException("cannot copy the jar to " + directory + ": " + exception, exception);
+      throw new CopyException(directory, exception);
     }
   }
 

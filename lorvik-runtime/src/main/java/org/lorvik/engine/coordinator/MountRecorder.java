@@ -26,6 +26,8 @@ final class MountRecorder {
   // The next job waits for the first one's links, until they may be on a hung mount.
   private final Queue<JobDataOrBuilder> unresolvedJobs = new ArrayDeque<>();
 
+  private record Resolution(List<String> mountPoints, String output) {}
+
   MountRecorder(LeaderContext context, ClusterState cluster) {
     this.context = context;
     this.cluster = cluster;
@@ -73,17 +75,21 @@ final class MountRecorder {
     context.scheduleCallback(MAX_WAIT_MILLIS, () -> resolveJobAfter(job));
     context.submitWork(
         Scheduler.ExecutorKind.CONCURRENT,
-        () -> listMountPoints(resolveLocations(spec)),
-        mountPoints -> finishJob(job, mountPoints),
+        () -> new Resolution(listMountPoints(resolveLocations(spec)), resolveOutputOnShare(spec)),
+        resolution -> finishJob(job, resolution),
         _ -> resolveJobAfter(job));
   }
 
-  private void finishJob(JobDataOrBuilder job, List<String> mountPoints) {
-    if (!job.getMountPointsList().containsAll(mountPoints)) {
+  private void finishJob(JobDataOrBuilder job, Resolution resolution) {
+    List<String> mountPoints = resolution.mountPoints();
+    String output = resolution.output().isEmpty() ? job.getResolvedOutput() : resolution.output();
+    if (!job.getMountPointsList().containsAll(mountPoints)
+        || !output.equals(job.getResolvedOutput())) {
       context.proposeCommand(
           Command.newBuilder()
               .setJobId(job.getId())
               .setAddMountPoints(true)
+              .setResolvedOutput(output)
               .addAllMountPoints(mountPoints),
           () -> {});
     }
@@ -96,6 +102,19 @@ final class MountRecorder {
       if (!unresolvedJobs.isEmpty()) {
         resolveFirstJob();
       }
+    }
+  }
+
+  /** Returns "" unless the output is below a mount point that is mounted. */
+  private String resolveOutputOnShare(JobSpec spec) throws IOException {
+    String output = spec.getOutputLocation();
+    try {
+      return output.startsWith("file:")
+              && !storage.listMountPoints(storage.followLinks(output)).isEmpty()
+          ? storage.resolveLocation(output)
+          : "";
+    } catch (AbsentStorageException _) {
+      return "";
     }
   }
 

@@ -38,6 +38,7 @@ final class RecordSequence {
   // The master's call and result outlast an epoch, so that it runs once per superstep.
   private boolean isMasterCalled;
   private String masterError = "";
+  private int masterFailureCount;
   private @Nullable SuperstepRecord nextRecord;
 
   RecordSequence(ActiveJob job, LeaderContext context, MoveCosts moveCosts, JobMaster master) {
@@ -69,8 +70,11 @@ final class RecordSequence {
     return getRecentRecord(getCount() - 1);
   }
 
-  /** Returns why {@link #findRecord} keeps returning null or the master cannot run, or "". */
+  /** Returns why {@link #findRecord} keeps returning null or no record can be made, or "". */
   String getPauseReason() {
+    if (isArchiveAwaited()) {
+      return "waiting for storage to archive the superstep records";
+    }
     return masterError.isEmpty() ? archivedRecords.getReadError() : masterError;
   }
 
@@ -99,6 +103,9 @@ final class RecordSequence {
    * @param reports every shard's report, in partition order
    */
   boolean tryAppendRecord(List<ShardReport> reports, TimeCategory delayCause) {
+    if (isArchiveAwaited()) {
+      return false;
+    }
     if (nextRecord == null) {
       if (!isMasterCalled && !isCommitAwaited()) {
         callMaster(reports);
@@ -140,6 +147,10 @@ final class RecordSequence {
     }
   }
 
+  private boolean isArchiveAwaited() {
+    return history.getRecordBytes() >= HistoryArchive.MAX_RECORD_BYTES;
+  }
+
   private SuperstepRecord getRecentRecord(int superstep) {
     SuperstepRecord proposed = proposedRecords.get(superstep);
     return proposed != null ? proposed : history.getRecord(superstep);
@@ -170,7 +181,7 @@ final class RecordSequence {
   }
 
   private void handleMasterFailure(int superstep, Failure failure) {
-    if (failure.getKind() != Failure.Kind.STORAGE_UNAVAILABLE) {
+    if (!LeaderContext.shouldRetry(failure, ++masterFailureCount)) {
       job.failJob(failure.getMessage());
     } else if (superstep == getCount()) {
       masterError = failure.getMessage();
@@ -182,6 +193,7 @@ final class RecordSequence {
   private void appendRecord(SuperstepRecord record) {
     isMasterCalled = false;
     masterError = "";
+    masterFailureCount = 0;
     nextRecord = null;
     proposedRecords.put(record.getSuperstep(), record);
     job.proposeCommand(

@@ -130,9 +130,10 @@ final class ReplicatedJob {
       case SET_STATE -> changeState(command.getSetState(), timeMs);
       case START_STAGE -> data.setStage(command.getStartStage());
       case SET_GRAPH -> data.clearStage().setGraph(command.getSetGraph());
+      case SET_MEMORY_FLAGS -> data.setMemoryFlags(command.getSetMemoryFlags());
       case START_EPOCH -> startEpoch(command.getStartEpoch(), newEpoch, timeMs);
       case APPEND_RECORD -> appendRecord(command.getAppendRecord());
-      case ARCHIVE_RECORDS -> history.dropRecordsBefore(command.getArchiveRecords());
+      case ARCHIVE_RECORDS -> history.archiveRecordsBefore(command.getArchiveRecords());
       case COMMIT_CHECKPOINT -> commitCheckpoint(command.getCommitCheckpoint(), timeMs);
       case COMMIT_PEER_CHECKPOINT ->
           commitPeerCheckpoint(command.getCommitPeerCheckpoint(), timeMs);
@@ -140,7 +141,7 @@ final class ReplicatedJob {
       case DECIDE_OUTCOME -> data.setOutcome(command.getDecideOutcome());
       case FINISH_JOB -> {
         if (command.hasStoredOutcome()) {
-          data.setOutcome(command.getStoredOutcome());
+          data.clearSummary().setOutcome(command.getStoredOutcome());
         }
         finishJob(command.getFinishJob(), timeMs);
       }
@@ -154,7 +155,9 @@ final class ReplicatedJob {
   /** Returns whether {@code command} concerns the output. The first of each kind takes effect. */
   private boolean applyOutputCommand(Command command) {
     switch (command.getTypeCase()) {
-      case ADD_MOUNT_POINTS -> data.addAllMountPoints(command.getMountPointsList());
+      case ADD_MOUNT_POINTS ->
+          data.addAllMountPoints(command.getMountPointsList())
+              .setResolvedOutput(command.getResolvedOutput());
       case CLAIM_OUTPUT ->
           data.setClaim(data.hasClaim() ? data.getClaim() : command.getClaimOutput())
               .addAllMountPoints(command.getMountPointsList());
@@ -193,9 +196,16 @@ final class ReplicatedJob {
                     .setCause(removal.getRemoveWorker().getCause())));
   }
 
+  /** Returns the outcome's summary with the program's, whose entries take precedence. */
+  Map<String, String> mergeSummaries() {
+    Map<String, String> summary = new TreeMap<>(data.getOutcome().getOutput().getSummaryMap());
+    summary.putAll(data.getSummaryMap());
+    return summary;
+  }
+
   /** Enters a terminal state, and drops what only a running job needs. */
   void finishJob(StateChanged finalState, long timeMs) {
-    data.putAllSummary(data.getOutcome().getOutput().getSummaryMap())
+    data.putAllSummary(mergeSummaries())
         .addAllTopValues(
             finalState.getState() == JobState.COMPLETED
                 ? data.getOutcome().getOutput().getTopValuesList()
@@ -204,6 +214,7 @@ final class ReplicatedJob {
         .clearStage()
         .clearPreviousCheckpoint()
         .clearAdopters()
+        .clearRecordSegmentEnds()
         .clearPeerCheckpoint();
     // Otherwise each deletion of the job's claim must first abort the prepared moves.
     if (finalState.getState() == JobState.COMPLETED) {

@@ -95,6 +95,10 @@ final class CoordinatorNode implements CoordinatorNetwork {
 
   @Override
   public void sendToWorker(long connectionId, CoordinatorMessage message) {
+    if (message.hasRunSuperstep()) {
+      boolean isDeposed = !equals(cluster.log.findLeader());
+      cluster.jobs.forEach(job -> job.observeSuperstepStart(message, isDeposed));
+    }
     ControlConnection connection = connections.get(connectionId);
     if (connection != null) {
       connection.sendToWorker(message);
@@ -132,7 +136,7 @@ final class CoordinatorNode implements CoordinatorNetwork {
   public void probeProcess(WorkerInfo worker, Consumer<ProcessState> onResult) {
     WorkerNode target = cluster.getWorker(worker);
     ProcessState state =
-        target.isProcessHidden
+        target.isProcessHidden && (target.process.isRunning() || target.process.isStarved())
             ? ProcessState.UNKNOWN
             : target.process.isStarved() ? ProcessState.BUSY : ProcessState.IDLE;
     process.scheduleAction(EventQueue.MILLISECOND, () -> onResult.accept(state));

@@ -13,8 +13,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -46,8 +48,14 @@ final class FaultyStorage implements Storage {
   BiFunction<Integer, String, Optional<IOException>> creationErrorInjector =
       (_, _) -> Optional.empty();
 
+  /** Receives the location of each deletion before it takes effect. */
+  Consumer<String> deletionListener = _ -> {};
+
   /** Runs before and after each request of a worker. */
   Runnable workerRequestListener = () -> {};
+
+  /** Receives the method's name and the location of each request. */
+  BiConsumer<String, String> requestListener = (_, _) -> {};
 
   /** The hosts whose requests have reached the mount point. */
   final Set<Integer> hostsWithoutMount = new TreeSet<>();
@@ -86,6 +94,7 @@ final class FaultyStorage implements Storage {
               throw error.get();
             }
           }
+          requestListener.accept(method.getName(), String.valueOf(arguments[0]));
           boolean isAbsent =
               arguments[0] instanceof String location && isUnmounted.test(host, location);
           if (isAbsent) {
@@ -227,6 +236,7 @@ final class FaultyStorage implements Storage {
   @Override
   public void deleteRecursively(String location) throws IOException {
     checkAvailability(location);
+    deletionListener.accept(location);
     files.deleteRecursively(location);
     version++;
     delayedRequests.recordRequest(location, storage -> storage.deleteRecursively(location));
