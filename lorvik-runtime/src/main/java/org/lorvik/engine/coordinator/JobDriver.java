@@ -132,7 +132,7 @@ final class JobDriver {
       } else if (!claimer.getAbsenceReason().isEmpty()) {
         pauseJob(claimer.getAbsenceReason());
       } else if (isOutputHung) {
-        job.proposeState(JobState.PAUSED, describeOutputStall());
+        pauseJob(describeOutputStall());
       } else if (!isActive()) {
         String activeId = Objects.requireNonNull(cluster.getActiveJob()).getData().getId();
         job.proposeState(
