@@ -24,6 +24,7 @@ final class EpochDriver {
   // After a restart of the whole cluster, the first worker to return should not get everything.
   private static final long JOIN_DELAY_MILLIS = 1000;
   private static final long ACCESS_RETRY_DELAY_MILLIS = 5000;
+  private static final long RESPONSE_CHECK_INTERVAL_MILLIS = 100;
 
   private final ActiveJob job;
   private final LeaderContext context;
@@ -429,7 +430,7 @@ final class EpochDriver {
           peerFaults.getRedeliveryDelayMillis(),
           () -> {
             if (current.equals(barrier)) {
-              barrier = null;
+              endEpochOnceResponding(current, peer);
               membership.logUnreachablePeer(reporter, peer);
               peerFaults
                   .startRedelivery(membership::isResponding, cluster::ownsHealthyShards)
@@ -438,6 +439,21 @@ final class EpochDriver {
                           membership.quarantineWorker(incarnation, PeerFaults.EVICTION_CAUSE));
             }
           });
+    }
+  }
+
+  /** A silent owner cannot join a new epoch, and its eviction starts one anyway. */
+  private void endEpochOnceResponding(EpochBarrier current, long peer) {
+    if (!current.equals(barrier)) {
+      return;
+    }
+    if (membership.isLive(peer)
+        && !membership.isResponding(peer)
+        && !job.getReplicated().getShardsOf(peer).isEmpty()) {
+      context.scheduleCallback(
+          RESPONSE_CHECK_INTERVAL_MILLIS, () -> endEpochOnceResponding(current, peer));
+    } else {
+      barrier = null;
     }
   }
 }
