@@ -23,7 +23,7 @@ def check_promise(is_control):
         cluster.send_signal("c0", signal.SIGSTOP)
         shutil.copytree(data_directory, copy_directory)
         cluster.send_signal("c0", signal.SIGCONT)
-        first_state = cluster.wait_for_end(job_id)["state"]
+        original = cluster.wait_for_end(job_id)
         # Without workers, the first job keeps the second one in the queue.
         cluster.kill_processes(["c0", "w0"])
         shutil.rmtree(data_directory)
@@ -31,8 +31,12 @@ def check_promise(is_control):
         shutil.rmtree(next(cluster.directory.glob("storage/consensus/*")))
         cluster.start_process("c0", "coordinator")
         cluster.call_leader("POST", f"jobs/{job_id}/cancel")
-        state = cluster.wait_for_end(job_id)["state"]
-        return [] if state == first_state else [f"the {first_state} job is {state} after its cancellation"]
+        restored = cluster.wait_for_end(job_id)
+        return [
+            f"the job's {field} was {original[field]}, and is {restored[field]} after its cancellation"
+            for field in ("state", "superstep", "vertex_count", "edge_count", "summary")
+            if restored[field] != original[field]
+        ]
 
 
 run_script(check_promise)

@@ -98,7 +98,7 @@ final class JobFinisher {
         .getOutputBuilder()
         .clearDirectories()
         .putAllSummary(job.getReplicated().mergeSummaries());
-    return outcome.build();
+    return outcome.setTotals(job.getReplicated().getTotals()).build();
   }
 
   private void proposeFinish(Command.Builder command) {
@@ -142,12 +142,7 @@ final class JobFinisher {
         },
         storedOutcome ->
             storedOutcome.ifPresentOrElse(
-                stored ->
-                    proposeFinish(
-                        Command.newBuilder()
-                            .setFinishJob(stored.getFinalState())
-                            .setStoredOutcome(stored)),
-                finish),
+                stored -> proposeFinish(OutcomeFile.createFinishCommand(stored)), finish),
         (_, isRetried) -> {
           boolean continues = isRetried && ++cleanupAttemptCount < MAX_CLEANUP_ATTEMPT_COUNT;
           if (!continues) {

@@ -1,6 +1,9 @@
 package org.lorvik.engine.coordinator;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.JobOutcome;
 import org.lorvik.engine.proto.JobSpec;
@@ -16,6 +19,7 @@ import org.lorvik.storage.Storage;
 /** One leadership: dispatches the workers' messages and drives the jobs. */
 final class Leader {
   private static final String CANCELLATION_REASON = "cancelled by a client";
+  private static final long OUTCOME_READ_TIMEOUT_MILLIS = 2000;
 
   private final LeaderContext context;
   private final Membership membership;
@@ -24,6 +28,7 @@ final class Leader {
   private final Registrar registrar;
   private final JobScheduler jobs;
   private final StatusReports reports;
+  private final long lastInheritedJobNumber;
 
   Leader(
       CoordinatorConfig config,
@@ -42,6 +47,7 @@ final class Leader {
     context.setSizeErrorHandler(jobs::failJob);
     this.registrar = new Registrar(context, state, membership);
     this.reports = new StatusReports(context, state, membership, registrar, jobs);
+    this.lastInheritedJobNumber = state.getLastJobNumber();
     new StorageSweeper(context, state, membership).scheduleSweep();
   }
 
@@ -84,6 +90,36 @@ final class Leader {
 
   /** Runs {@code onDecided} once the job has ended, or once it is certain to complete. */
   void cancelJob(ReplicatedJob job, Runnable onDecided) {
+    if (!isQueued(job) || job.getData().getNumber() > lastInheritedJobNumber) {
+      proposeCancellation(job, onDecided);
+      return;
+    }
+    // A restored log can queue a job that has completed. No JobFinisher runs for a queued job.
+    AtomicBoolean hasReadEnded = new AtomicBoolean();
+    Consumer<Optional<JobOutcome>> endRead =
+        stored -> {
+          if (hasReadEnded.getAndSet(true)) {
+            return;
+          }
+          if (stored.isPresent() && isQueued(job)) {
+            new ActiveJob(context, job)
+                .proposeCommand(OutcomeFile.createFinishCommand(stored.get()), onDecided);
+          } else {
+            proposeCancellation(job, onDecided);
+          }
+        };
+    context.scheduleCallback(OUTCOME_READ_TIMEOUT_MILLIS, () -> endRead.accept(Optional.empty()));
+    context.runWithRetries(
+        new OutcomeFile(context, job.getData())::findOutcome,
+        endRead,
+        (_, _) -> !hasReadEnded.get());
+  }
+
+  private boolean isQueued(ReplicatedJob job) {
+    return !job.hasEnded() && jobs.findDriver(job) == null;
+  }
+
+  private void proposeCancellation(ReplicatedJob job, Runnable onDecided) {
     JobDriver driver = jobs.findDriver(job);
     ActiveJob handle = driver != null ? driver.getJob() : new ActiveJob(context, job);
     StateChanged state =

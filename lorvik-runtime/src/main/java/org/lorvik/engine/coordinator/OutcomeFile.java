@@ -3,6 +3,7 @@ package org.lorvik.engine.coordinator;
 import java.io.IOException;
 import java.util.Optional;
 import org.lorvik.engine.graph.Sections;
+import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.HistorySegment;
 import org.lorvik.engine.proto.JobDataOrBuilder;
 import org.lorvik.engine.proto.JobOutcome;
@@ -24,6 +25,10 @@ record OutcomeFile(Storage storage, String location) {
             + job.getNumber()
             + "/outcome-"
             + job.getSubmitTimeMs());
+  }
+
+  static Command.Builder createFinishCommand(JobOutcome stored) {
+    return Command.newBuilder().setFinishJob(stored.getFinalState()).setStoredOutcome(stored);
   }
 
   void writeOutcome(JobOutcome outcome) throws IOException {

@@ -14,6 +14,7 @@ import org.lorvik.engine.proto.JobData;
 import org.lorvik.engine.proto.JobDataOrBuilder;
 import org.lorvik.engine.proto.JobEvent;
 import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.JobTotals;
 import org.lorvik.engine.proto.PartitionsMoved;
 import org.lorvik.engine.proto.PeerCheckpoint;
 import org.lorvik.engine.proto.RecoveryCompleted;
@@ -83,6 +84,16 @@ final class ReplicatedJob {
   /** Returns the superstep of the last committed record, or -1. */
   int getCommittedSuperstep() {
     return history.getRecordCount() - 1;
+  }
+
+  JobTotals getTotals() {
+    return data.getOutcome().hasTotals()
+        ? data.getOutcome().getTotals()
+        : JobTotals.newBuilder()
+            .setSuperstep(getCommittedSuperstep())
+            .setVertexCount(data.getGraph().getVertexCount())
+            .setEdgeCount(data.getGraph().getEdgeCount())
+            .build();
   }
 
   /** Returns the superstep of the committed checkpoint, or -1 for the input. */

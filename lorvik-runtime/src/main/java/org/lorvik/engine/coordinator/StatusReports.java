@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.lorvik.engine.proto.JobDataOrBuilder;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
+import org.lorvik.engine.proto.JobTotals;
 import org.lorvik.engine.proto.PartitionStatus;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.Stage;
@@ -39,6 +40,7 @@ final class StatusReports {
   JobStatus.Builder describeJob(ReplicatedJob job) {
     JobDataOrBuilder data = job.getData();
     JobDriver driver = jobs.findDriver(job);
+    JobTotals totals = job.getTotals();
     Stage stage = data.getStage();
     String reason = data.getState().getReason();
     return JobStatus.newBuilder()
@@ -46,7 +48,7 @@ final class StatusReports {
         .setSpec(data.getSpec())
         .setState(data.getState().getState())
         .setReason(reason.isEmpty() && driver != null ? driver.describeStall() : reason)
-        .setSuperstep(job.getCommittedSuperstep())
+        .setSuperstep(totals.getSuperstep())
         .setCheckpointSuperstep(job.getCheckpointSuperstep())
         .putAllSummary(data.getSummaryMap())
         .addAllTopValues(data.getTopValuesList())
@@ -58,8 +60,8 @@ final class StatusReports {
         .setStageTaskCount(stage.getTaskCount())
         .setStageCompletedTaskCount(
             driver == null ? 0 : Math.min(stage.getTaskCount(), driver.getCompletedTaskCount()))
-        .setVertexCount(data.getGraph().getVertexCount())
-        .setEdgeCount(data.getGraph().getEdgeCount())
+        .setVertexCount(totals.getVertexCount())
+        .setEdgeCount(totals.getEdgeCount())
         .putAllTimeBreakdownMs(
             job.getTimeBreakdown()
                 .computeTotals(context.getStartWallClockMillis(), context.getWallClockMillis()))

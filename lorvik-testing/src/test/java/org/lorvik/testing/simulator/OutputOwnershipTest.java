@@ -25,6 +25,7 @@ import org.lorvik.engine.proto.JobData;
 import org.lorvik.engine.proto.JobOutcome;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.StateChanged;
 import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
@@ -200,6 +201,29 @@ class OutputOwnershipTest {
     assertThat(getJob().getSummaryMap()).isEqualTo(original.getJob().getSummaryMap());
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, COMPLETED", "true, CANCELLED"})
+  void cancellationOfRestoredQueuedJobReadsStoredOutcome(boolean hasOutage, JobState expectedState)
+      throws IOException {
+    OutputOwnershipTest original = new OutputOwnershipTest();
+    List<JobStatus> originalJobs = original.queueSecondJob();
+    var _ = original.getLeader().coordinator.cancelJob(originalJobs.getFirst().getId());
+    original.runEventsUntil(() -> original.getLastStatus().getState() == JobState.COMPLETED);
+    String jobId = queueSecondJob().getLast().getId();
+    for (String location : original.files.listAllFiles()) {
+      files.writeFile(location, original.files.readFile(location));
+    }
+    if (hasOutage) {
+      cluster.storage.startOutage(100 * SECOND, 1);
+    }
+
+    runEventsUntil(getLeader().coordinator.cancelJob(jobId)::isDone);
+
+    assertThat(getLastStatus().getState()).isEqualTo(expectedState);
+    assertThat(getLastStatus().getEdgeCount())
+        .isEqualTo(hasOutage ? 0 : original.getLastStatus().getEdgeCount());
+  }
+
   @Test
   void cancellationReleasesClaim() {
     submitJob();
@@ -372,6 +396,29 @@ class OutputOwnershipTest {
             .coordinator
             .submitJob(JobSpec.newBuilder().setOutputLocation(OUTPUT).setGenerate(graph).build());
     runEventsUntil(() -> !getLeader().coordinator.listJobs().isEmpty());
+  }
+
+  /** Returns the two jobs after a leader change. The first cannot reach its output. */
+  private List<JobStatus> queueSecondJob() {
+    runEventsUntil(() -> cluster.members.size() == 2);
+    JobSpec.Builder spec = JobSpec.newBuilder().setOutputLocation(OUTPUT);
+    spec.getGenerateBuilder().setModel("rmat").setVertexCount(16).setEdgeCount(64);
+    cluster.storage.errorInjector =
+        location ->
+            Optional.of(new IOException("outage")).filter(_ -> location.startsWith("mem:/first"));
+    runEventsUntil(
+        getLeader().coordinator.submitJob(spec.clone().setOutputLocation("mem:/first").build())
+            ::isDone);
+    runEventsUntil(getLeader().coordinator.submitJob(spec.build())::isDone);
+    cluster.log.electLeader();
+    long endTime = cluster.queue.getTime() + 3 * SECOND;
+    runEventsUntil(() -> cluster.queue.getTime() > endTime);
+    assertThat(getLastStatus().getState()).isEqualTo(JobState.QUEUED);
+    return getLeader().coordinator.listJobs();
+  }
+
+  private JobStatus getLastStatus() {
+    return getLeader().coordinator.listJobs().getLast();
   }
 
   private StateChanged awaitEnd() {
