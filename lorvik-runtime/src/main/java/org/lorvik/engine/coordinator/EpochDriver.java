@@ -79,12 +79,7 @@ final class EpochDriver {
 
   /** Moves the partitions of a paused job from its draining workers, if it has any. */
   void advanceDrain(BooleanSupplier isGraphPinned) {
-    boolean needsMove =
-        job.getData().getShardsList().stream()
-                .map(ShardAssignment::getIncarnation)
-                .anyMatch(owner -> cluster.isDraining(owner) && membership.isLive(owner))
-            && !membership.getUsableWorkers().isEmpty();
-    if (needsMove && isGraphPinned.getAsBoolean()) {
+    if (!findDrainableOwners().isEmpty() && isGraphPinned.getAsBoolean()) {
       // A move starts only at a barrier, to which a new epoch returns.
       if (barrier != null && barrier.isWritingOutput() && canEndEpoch()) {
         barrier = null;
@@ -93,6 +88,17 @@ final class EpochDriver {
     } else if (barrier != null) {
       barrier.releaseFormerOwners();
     }
+  }
+
+  /** Returns the live draining owners, or none if no worker can take their partitions. */
+  List<Long> findDrainableOwners() {
+    List<ShardAssignment> shards = job.getData().getShardsList();
+    return !cluster.hasDrainingOwner(shards) || membership.getUsableWorkers().isEmpty()
+        ? List.of()
+        : shards.stream()
+            .map(ShardAssignment::getIncarnation)
+            .filter(owner -> cluster.isDraining(owner) && membership.isLive(owner))
+            .toList();
   }
 
   private void advanceEpochs(boolean isPaused) {

@@ -1,10 +1,13 @@
 package org.lorvik.engine.coordinator;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.job.ResolvedLocations;
 import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.CoordinatorMessage;
@@ -18,6 +21,8 @@ import org.lorvik.engine.proto.WorkerMessage;
 /** Takes a started job through its phases: stages, supersteps, and publication or cleanup. */
 final class JobDriver {
   private static final long CLAIM_CHECK_INTERVAL_MILLIS = 10_000;
+  // Other jobs wait for a drain, which may be impossible for lack of memory or storage.
+  private static final long DRAIN_TIMEOUT_MILLIS = 60_000;
 
   private final ActiveJob job;
   private final LeaderContext context;
@@ -31,11 +36,15 @@ final class JobDriver {
   private final JobFinisher finisher;
   private final ProgressMonitor progress;
   private final AccessFailures accessFailures;
+  // The draining owners for which this job has had the workers.
+  private final Set<Long> attemptedDrains = new HashSet<>();
   private @Nullable JobMaster master;
   private @Nullable StageDriver stages;
   private @Nullable EpochDriver epochs;
   private long lastUnblockedMillis;
   private long nextClaimCheckMillis = Long.MIN_VALUE;
+  private long drainDeadlineMillis;
+  private boolean isPreempted;
 
   JobDriver(
       ActiveJob job,
@@ -134,7 +143,9 @@ final class JobDriver {
             JobState.PAUSED,
             "waiting for "
                 + activeId
-                + ", which started while this job lacked workers, memory or storage");
+                + (isPreempted
+                    ? " to move its partitions from a draining worker"
+                    : ", which started while this job lacked workers, memory or storage"));
       } else if (epochs != null && job.getData().hasGraph()) {
         if (pinner.advancePinning()) {
           epochs.advanceEpochs();
@@ -142,6 +153,9 @@ final class JobDriver {
       } else {
         stages.advanceStages();
       }
+    }
+    if (isActive() && attemptedDrains.addAll(findDrainableOwners())) {
+      drainDeadlineMillis = context.getNowMillis() + DRAIN_TIMEOUT_MILLIS;
     }
     if (isActive() && !isBlocked()) {
       lastUnblockedMillis = context.getNowMillis();
@@ -179,7 +193,29 @@ final class JobDriver {
             && (epochs == null || epochs.canEndEpoch()));
   }
 
-  void yieldWorkers() {
+  /** Returns whether the job needs the workers for a drain. It gets one attempt for each owner. */
+  boolean needsWorkersForDrain() {
+    List<Long> owners = findDrainableOwners();
+    return isActive()
+        ? !owners.isEmpty() && !memory.lacksMemory() && context.getNowMillis() < drainDeadlineMillis
+        : !attemptedDrains.containsAll(owners);
+  }
+
+  /** A job without a log could not return the workers after its drain. */
+  private List<Long> findDrainableOwners() {
+    return epochs == null || job.isOutcomeProposed() || !CheckpointIntervals.keepsLog(job.getRun())
+        ? List.of()
+        : epochs.findDrainableOwners();
+  }
+
+  /** Returns whether a drain of another job may interrupt this one. */
+  boolean isPreemptible() {
+    return isBlocked()
+        || (!job.isOutcomeProposed() && job.getData().getState().getState() == JobState.RUNNING);
+  }
+
+  void yieldWorkers(boolean isPreempted) {
+    this.isPreempted = isPreempted;
     if (epochs != null) {
       epochs.endEpoch();
     }

@@ -11,10 +11,11 @@ import org.lorvik.engine.proto.CoordinatorMessage;
 /**
  * Drives the started jobs, and gives the workers to another job while the active one lacks workers
  * or memory. An inactive job has no epoch, but its partitions stay on their workers, so it resumes
- * as after a leader change (journal/job-scheduling.md).
+ * as after a leader change (journal/job-scheduling.md). It gets the workers temporarily to move its
+ * partitions from a draining worker.
  */
 final class JobScheduler {
-  // A running job is never preempted, so a worker's restart must not reorder the queue.
+  // Only a drain preempts a running job, so a worker's restart must not reorder the queue.
   private static final long YIELD_DELAY_MILLIS = 5000;
 
   private final LeaderContext context;
@@ -24,6 +25,8 @@ final class JobScheduler {
   private final JobDependencies dependencies;
   private final Map<Long, JobDriver> driversByNumber = new TreeMap<>();
   private boolean isActivationProposed;
+  // The job that gets the workers back after the drains of the others.
+  private @Nullable JobDriver preemptedDriver;
 
   JobScheduler(LeaderContext context, ClusterState cluster, Membership membership) {
     this.context = context;
@@ -66,12 +69,40 @@ final class JobScheduler {
                   new JobDriver(
                       new ActiveJob(context, job), context, cluster, membership, hostSpeeds));
       driver.advanceJob();
-      if (driver.isActive()
-          && driver.getBlockedMillis() >= YIELD_DELAY_MILLIS
-          && driver.canYieldWorkers()) {
-        yieldWorkers(driver);
+      if (driver.isActive() && !driver.needsWorkersForDrain() && driver.canYieldWorkers()) {
+        reassignWorkers(driver);
       }
     }
+  }
+
+  private void reassignWorkers(JobDriver activeDriver) {
+    JobDriver drainingDriver =
+        driversByNumber.values().stream()
+            .filter(JobDriver::needsWorkersForDrain)
+            .findFirst()
+            .orElse(null);
+    JobDriver preempted = preemptedDriver;
+    if (drainingDriver != null && activeDriver.isPreemptible()) {
+      preemptedDriver = preempted == null ? activeDriver : preempted;
+      activeDriver.yieldWorkers(/* isPreempted= */ preempted == null);
+      activateJob(drainingDriver.getJob().getReplicated());
+    } else if (activeDriver.equals(preempted)) {
+      preemptedDriver = null;
+    } else if (preempted != null
+        && (activeDriver.isBlocked() || !activeDriver.getJob().isOutcomeProposed())) {
+      preemptedDriver = null;
+      activeDriver.yieldWorkers(/* isPreempted= */ false);
+      activateJob(preempted.getJob().getReplicated());
+    } else if (activeDriver.getBlockedMillis() >= YIELD_DELAY_MILLIS) {
+      yieldWorkers(activeDriver);
+    }
+  }
+
+  private void activateJob(ReplicatedJob job) {
+    isActivationProposed = true;
+    context.proposeCommand(
+        Command.newBuilder().setJobId(job.getData().getId()).setActivateJob(true),
+        () -> isActivationProposed = false);
   }
 
   private void removeEndedJobs() {
@@ -84,6 +115,8 @@ final class JobScheduler {
             .getLiveWorkers()
             .forEach(worker -> membership.sendMessage(worker.getIncarnation(), message));
         driver.closeMaster();
+        // The end of the active job has activated the first one in the queue.
+        preemptedDriver = null;
         driversByNumber.remove(job.getData().getNumber());
       }
     }
@@ -102,11 +135,8 @@ final class JobScheduler {
               ? membership.getLiveCount() >= job.getMinWorkerCount()
               : !driver.isBlocked() && !driver.getJob().isOutcomeProposed();
       if (canRun && (index == 0 || independentIndexes.contains(index))) {
-        blockedDriver.yieldWorkers();
-        isActivationProposed = true;
-        context.proposeCommand(
-            Command.newBuilder().setJobId(job.getData().getId()).setActivateJob(true),
-            () -> isActivationProposed = false);
+        blockedDriver.yieldWorkers(/* isPreempted= */ false);
+        activateJob(job);
         return;
       }
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.lorvik.engine.coordinator.Coordinator;
 import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.Routing;
 import org.lorvik.engine.proto.WorkerStatus;
@@ -81,6 +83,42 @@ class DrainTest {
     Scenario.JobPlan job = createJob(Workload.Program.PAGERANK, CheckpointIntervals.AUTOMATIC);
     assertThat(runJobs(script, job.withMinWorkers(WORKER_COUNT), job)).containsKey("move");
     assertThat(statuses.getFirst().getShardsList()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 0", "5, 1", "5, 2", "100, 0", "100, 2"})
+  void drainMovesPartitionsOfOvertakenJob(int checkpointInterval, int addedWorkerCount) {
+    List<JobStatus> statuses = new ArrayList<>();
+    Consumer<Cluster> drain =
+        cluster -> {
+          IntStream.range(0, addedWorkerCount).forEach(_ -> cluster.addWorker());
+          stopWorker(
+              cluster,
+              1,
+              () ->
+                  cluster.queue.scheduleEvent(
+                      SECOND,
+                      () -> {
+                        statuses.addAll(getLeader(cluster).listJobs());
+                        IntStream.range(addedWorkerCount, 2).forEach(_ -> cluster.addWorker());
+                      }));
+        };
+    Consumer<Cluster> script =
+        cluster -> {
+          cluster.workers.getFirst().killProcess();
+          runAfterEvent(
+              cluster,
+              "ACTIVATE_JOB",
+              () -> cluster.queue.scheduleEvent(3 * SECOND, () -> drain.accept(cluster)));
+        };
+    Scenario.JobPlan job = createJob(Workload.Program.PAGERANK, checkpointInterval);
+    assertThat(runJobs(script, job.withMinWorkers(WORKER_COUNT), job))
+        .containsEntry("COMPLETED", 2)
+        .containsEntry("recovery", 1);
+    assertThat(statuses)
+        .extracting(JobStatus::getState)
+        .containsExactly(JobState.PAUSED, JobState.RUNNING);
+    assertThat(statuses.getFirst().getEventTotals().getLostWorkerCount()).isOne();
   }
 
   @ParameterizedTest
