@@ -73,7 +73,9 @@ final class WorkerCommand implements Callable<Integer> {
     ClusterFile file = ClusterFile.readFile(cluster.path);
     Path directory = Files.createDirectories(dataDirectory).toRealPath();
     WorkerResources resources =
-        requestedResources.getResources().withFallback(WorkerResources.computeShare(1, directory));
+        requestedResources
+            .getResources()
+            .withFallback(WorkerResources.computeShare(1, directory, directory));
     String host = advertisedHost != null ? advertisedHost : findLocalAddress(file.coordinators());
     var options =
         new WorkerOptions(

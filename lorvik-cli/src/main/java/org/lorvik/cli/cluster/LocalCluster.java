@@ -159,7 +159,13 @@ public final class LocalCluster {
   }
 
   private ClusterSettings resolveResources(ClusterSettings settings) throws IOException {
-    WorkerResources share = WorkerResources.computeShare(settings.workerCount(), directory.root());
+    Path[] dataDirectories =
+        directory.listProcessIds().stream()
+            .filter(ClusterDirectory::isWorker)
+            .map(directory::getDataDirectory)
+            .toArray(Path[]::new);
+    WorkerResources share =
+        WorkerResources.computeShare(settings.workerCount(), directory.root(), dataDirectories);
     return settings.withFallback(new ClusterSettings(0, 0, null, share, 0, false));
   }
 

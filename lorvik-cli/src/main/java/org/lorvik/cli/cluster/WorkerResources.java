@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.lorvik.engine.process.WorkerProcess;
 
 /** What one worker may use. In a request, 0 selects the default. */
 public record WorkerResources(int threadCount, long memoryBytes, long logBudgetBytes) {
@@ -24,11 +25,18 @@ public record WorkerResources(int threadCount, long memoryBytes, long logBudgetB
         logBudgetBytes > 0 ? logBudgetBytes : fallback.logBudgetBytes);
   }
 
-  /** Returns one worker's share of the cores, the memory and half of the free disk space. */
-  public static WorkerResources computeShare(int workerCount, Path directory) throws IOException {
+  /**
+   * Returns one worker's share of the cores, the memory and half of the free disk space. The logs
+   * in {@code dataDirectories} count as free, because a worker deletes them at its start.
+   */
+  public static WorkerResources computeShare(
+      int workerCount, Path directory, Path... dataDirectories) throws IOException {
     long memoryBytes =
         ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
     long diskBytes = Files.getFileStore(directory).getUsableSpace();
+    for (Path dataDirectory : dataDirectories) {
+      diskBytes += WorkerProcess.measureLogBytes(dataDirectory);
+    }
     return new WorkerResources(
         Math.max(1, Runtime.getRuntime().availableProcessors() / workerCount),
         computeMemoryShare(memoryBytes, workerCount),

@@ -58,11 +58,21 @@ record WorkerDirectory(Path root) {
     }
   }
 
-  private List<Path> listWorkerFiles() throws IOException {
+  long measureLogBytes() throws IOException {
+    // File.length is 0 for a file that a running worker has just deleted.
+    return listLogFiles().stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+
+  private List<Path> listLogFiles() throws IOException {
     List<Path> files = new ArrayList<>();
     for (Path directory : List.of(getLogDirectory(), getReplicaLogDirectory())) {
       files.addAll(listChildren(directory, "segment-[0-9]+"));
     }
+    return files;
+  }
+
+  private List<Path> listWorkerFiles() throws IOException {
+    List<Path> files = listLogFiles();
     // A job's directory is named after the worker's random incarnation and the job's number.
     files.addAll(listChildren(getShuffleDirectory(), "[0-9a-f]{11,16}-[0-9]+"));
     return files;

@@ -52,6 +52,11 @@ public final class WorkerProcess implements AutoCloseable {
     }
   }
 
+  /** Returns the size of the log files that a worker has left in {@code dataDirectory}. */
+  public static long measureLogBytes(Path dataDirectory) throws IOException {
+    return new WorkerDirectory(dataDirectory).measureLogBytes();
+  }
+
   /**
    * Moves this worker's partitions to other workers, and waits a limited time for that. Does
    * nothing unless a signal has begun the JVM's shutdown: a program's {@code System.exit} must look

@@ -1,7 +1,6 @@
 package org.lorvik.storage.s3;
 
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +57,7 @@ final class MultipartUpload {
           .toList();
     } catch (S3Exception exception) {
       // Listing uploads is a separate permission, which deleting files does not require.
-      if (exception.statusCode() != HttpURLConnection.HTTP_FORBIDDEN) {
+      if (!isAccessDenied(exception)) {
         throw exception;
       }
       return List.of();
@@ -72,12 +71,17 @@ final class MultipartUpload {
     try {
       client.listMultipartUploads(b -> b.bucket(name.bucket()).prefix(name.key()).maxUploads(1));
     } catch (S3Exception exception) {
-      if ("AccessDenied".equals(exception.awsErrorDetails().errorCode())) {
+      if (isAccessDenied(exception)) {
         throw new RejectedRequestException(
             new IOException("an output needs the permission s3:ListBucketMultipartUploads"));
       }
       throw exception;
     }
+  }
+
+  /** Status 403 also reports a wrong clock or an expired key, which can be repaired. */
+  private static boolean isAccessDenied(S3Exception exception) {
+    return "AccessDenied".equals(exception.awsErrorDetails().errorCode());
   }
 
   static void abortUploads(S3Client client, ObjectName directory, Predicate<String> keyFilter) {

@@ -3,6 +3,7 @@ package org.lorvik.storage.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -126,6 +128,26 @@ class S3ResponsesTest {
       assertThatThrownBy(request)
           .matches(failure -> StorageExceptions.isAccessDenied((IOException) failure) == isDenied);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"AccessDenied, false", "InvalidAccessKeyId, true"})
+  void deletionIgnoresOnlyDeniedListingOfUploads(String code, boolean isFailureExpected) {
+    String bucket = code.toLowerCase(Locale.ROOT);
+    server.createContext(
+        "/" + bucket,
+        exchange -> {
+          boolean listsUploads =
+              String.valueOf(exchange.getRequestURI().getQuery()).contains("uploads");
+          sendResponse(
+              exchange,
+              listsUploads ? 403 : 200,
+              listsUploads ? "<Error><Code>" + code + "</Code></Error>" : "<Result/>");
+        });
+
+    Throwable failure = catchThrowable(() -> storage.deleteRecursively("s3://" + bucket + "/a"));
+
+    assertThat(failure instanceof IOException).isEqualTo(isFailureExpected);
   }
 
   @Test

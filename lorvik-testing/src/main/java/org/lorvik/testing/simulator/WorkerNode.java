@@ -36,7 +36,7 @@ final class WorkerNode implements WorkerNetwork {
   final SimulatedShuffleDisk shuffleDisk;
   final BufferPool pool = new BufferPool();
   private final Cluster cluster;
-  private final Worker worker;
+  final Worker worker;
   private final ReceivedBlocks receivedBlocks = new ReceivedBlocks();
   private @Nullable ControlConnection connection;
   private int memberIndex;

@@ -96,6 +96,24 @@ class DeadHostTest {
   }
 
   @Test
+  void linkTimeoutStartsNoEpochWhileOwnerIsSilent() {
+    List<Long> epochs = new ArrayList<>();
+    Consumer<Cluster> fault =
+        cluster -> {
+          WorkerNode owner = cluster.workers.getFirst();
+          WorkerNode peer = cluster.workers.getLast();
+          owner.process.starveProcess(25 * SECOND);
+          for (long delay : List.of(3 * SECOND, 24 * SECOND)) {
+            cluster.queue.scheduleEvent(delay, () -> epochs.add(peer.process.epoch));
+          }
+          cluster.queue.scheduleEvent(
+              10 * SECOND, () -> peer.worker.onPeerUnreachable(owner.incarnation, true));
+        };
+    assertThat(countEvictions(/* workerCount= */ 3, 27 * SECOND, fault)).isZero();
+    assertThat(epochs).containsExactly(epochs.getFirst(), epochs.getFirst());
+  }
+
+  @Test
   void evictsStarvedProcessDespiteRecurringPausesOfLeader() {
     Consumer<Cluster> fault =
         cluster -> {
