@@ -32,6 +32,13 @@ record AddedWorkers(List<Worker> workers) {
             .toList());
   }
 
+  AddedWorkers overrideResources(WorkerResources requested) {
+    return new AddedWorkers(
+        workers.stream()
+            .map(worker -> new Worker(worker.id(), requested.withFallback(worker.resources())))
+            .toList());
+  }
+
   /** Omits those that have exited or only replace another, unless the whole cluster is stopped. */
   AddedWorkers retainSurplus(Set<String> liveProcessIds, int workerCount) {
     if (liveProcessIds.isEmpty()) {

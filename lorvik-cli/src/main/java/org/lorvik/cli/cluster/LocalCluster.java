@@ -44,15 +44,12 @@ public final class LocalCluster {
       ClusterSettings settings = updateSettings(requested);
       AddedWorkers added =
           storeAddedWorkers(
-              requested.workerCount() > 0 ? AddedWorkers.NONE : readAddedWorkers(),
+              requested.workerCount() > 0
+                  ? AddedWorkers.NONE
+                  : readAddedWorkers().overrideResources(requested.resources()),
               directory.findLiveProcesses().keySet());
       Map<String, WorkerResources> addedResources = new LinkedHashMap<>();
-      added
-          .workers()
-          .forEach(
-              worker ->
-                  addedResources.put(
-                      worker.id(), requested.resources().withFallback(worker.resources())));
+      added.workers().forEach(worker -> addedResources.put(worker.id(), worker.resources()));
       for (int attempt = 1; ; attempt++) {
         ClusterFile cluster = assignPorts(settings);
         try {
