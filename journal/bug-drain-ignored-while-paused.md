@@ -6,4 +6,3 @@
 - Tests: `DrainTest.drainMovesPartitionsOfPausedJob` and `drainMovesPartitionsOfJobThatPausedDuringOutput`, `operator/drain_ignored_while_paused`.
   The simulator forbade any record below the minimum. With a draining owner, it now allows that of a superstep that had started, and of superstep 0.
 - Cost: such a job recovers its lost partitions on too few workers, and its superstep can rise by one.
-- Not changed: a job with checkpoint interval 0 moves nothing once its output has started.

@@ -186,7 +186,10 @@ final class EpochBarrier {
       case WritingOutput writing -> {
         // With nothing to redo, the output starts while the adopters still load.
         completeRecoveryIfDone();
-        if (writing.isComplete() && !isPaused) {
+        if (isPaused) {
+          // Only a job without a log drains in this phase, since a new epoch would restart it.
+          checkpoints.passBarrier(progress.getMinSuperstep());
+        } else if (writing.isComplete()) {
           job.decideOutcome(JobState.COMPLETED, "", writing.buildManifest());
         }
       }

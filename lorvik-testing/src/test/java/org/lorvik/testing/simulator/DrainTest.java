@@ -1,15 +1,19 @@
 package org.lorvik.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
 import static org.lorvik.testing.simulator.EventQueue.SECOND;
 import static org.lorvik.testing.simulator.FaultScripts.runAfterEvent;
 import static org.lorvik.testing.simulator.FaultScripts.runOnceJobIsRunning;
 
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -152,6 +156,35 @@ class DrainTest {
                   drainPausedJob(cluster);
                 });
     assertThat(runJobs(script, job)).containsKeys("left while paused", "checked pause");
+  }
+
+  @ParameterizedTest
+  @EnumSource(Workload.Program.class)
+  void drainWithoutLogMovesPartitionsDuringAbsenceOfOutput(Workload.Program program) {
+    Consumer<Cluster> script =
+        cluster -> {
+          String output = getLeader(cluster).listJobs().getFirst().getSpec().getOutputLocation();
+          var files = cluster.storage.mountPointFiles;
+          assertThatCode(() -> files.writeFile(output + "/NOT_MOUNTED", new byte[0]))
+              .doesNotThrowAnyException();
+          cluster.storage.isUnmounted =
+              (host, location) -> host == 0 && location.startsWith(output);
+          IOException error = new NoSuchFileException(output);
+          cluster.storage.errorInjector =
+              location -> Optional.of(error).filter(_ -> location.startsWith(output));
+          Runnable mountShare =
+              () -> {
+                cluster.storage.isUnmounted = (_, _) -> false;
+                cluster.storage.errorInjector = _ -> Optional.empty();
+              };
+          SecondFaultTest.runWhen(
+              cluster,
+              status -> status.getState() == JobState.PAUSED,
+              () -> cluster.queue.scheduleEvent(SECOND, () -> stopWorker(cluster, 0, mountShare)));
+        };
+    assertThat(runJobs(script, createJob(program, 0)))
+        .containsKeys("move", "worker left")
+        .doesNotContainKey("recovery");
   }
 
   /** Stops the second worker once the job is paused, and adds two workers 30 s later. */
