@@ -24,6 +24,7 @@ final class EpochDriver {
   // After a restart of the whole cluster, the first worker to return should not get everything.
   private static final long JOIN_DELAY_MILLIS = 1000;
   private static final long ACCESS_RETRY_DELAY_MILLIS = 5000;
+  private static final long RESPONSE_CHECK_INTERVAL_MILLIS = 100;
 
   private final ActiveJob job;
   private final LeaderContext context;
@@ -154,6 +155,8 @@ final class EpochDriver {
       accessFailures.observeRetry(worker, failure);
       accessFailures.observeProgress(worker, message);
       current.handleMessage(worker, message);
+    } else if (failure.getIsJarCopy() && !accessFailures.recordJarFailure(worker, cluster)) {
+      scheduleNewEpoch(current, "worker " + worker.getId() + " " + failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.WORKER_FAULT) {
       membership.quarantineWorker(worker.getIncarnation(), failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.DAMAGED_EDGES) {
@@ -433,7 +436,7 @@ final class EpochDriver {
           peerFaults.getRedeliveryDelayMillis(),
           () -> {
             if (current.equals(barrier)) {
-              barrier = null;
+              endEpochOnceResponding(current, peer);
               membership.logUnreachablePeer(reporter, peer);
               peerFaults
                   .startRedelivery(membership::isResponding, cluster::ownsHealthyShards)
@@ -442,6 +445,21 @@ final class EpochDriver {
                           membership.quarantineWorker(incarnation, PeerFaults.EVICTION_CAUSE));
             }
           });
+    }
+  }
+
+  /** A silent owner cannot join a new epoch, and its eviction starts one anyway. */
+  private void endEpochOnceResponding(EpochBarrier current, long peer) {
+    if (!current.equals(barrier)) {
+      return;
+    }
+    if (membership.isLive(peer)
+        && !membership.isResponding(peer)
+        && !job.getReplicated().getShardsOf(peer).isEmpty()) {
+      context.scheduleCallback(
+          RESPONSE_CHECK_INTERVAL_MILLIS, () -> endEpochOnceResponding(current, peer));
+    } else {
+      barrier = null;
     }
   }
 }
