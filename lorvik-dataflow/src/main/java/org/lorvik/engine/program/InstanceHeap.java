@@ -62,9 +62,14 @@ public final class InstanceHeap {
     return instance;
   }
 
+  /** Returns the heap that a program retains on a worker with {@code threadCount} threads. */
+  public static long getRetainedBytes(ProgramHeap heap, int threadCount) {
+    return heap.getSharedBytes() + threadCount * heap.getInstanceBytes();
+  }
+
   /** Throws unless this process's heap suffices for {@code threadCount} instances. */
   public static void checkCapacity(ProgramSpec spec, ProgramHeap heap, int threadCount) {
-    long requiredBytes = heap.getSharedBytes() + threadCount * heap.getInstanceBytes();
+    long requiredBytes = getRetainedBytes(heap, threadCount);
     long availableBytes =
         Math.min(
             Runtime.getRuntime().maxMemory() / 100 * MAX_HEAP_PERCENT, measureUsableBytes(heap));

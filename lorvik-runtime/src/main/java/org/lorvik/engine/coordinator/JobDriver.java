@@ -12,6 +12,7 @@ import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.ProgramHeap;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 
@@ -34,6 +35,7 @@ final class JobDriver {
   private @Nullable JobMaster master;
   private @Nullable StageDriver stages;
   private @Nullable EpochDriver epochs;
+  private ProgramHeap programHeap = ProgramHeap.getDefaultInstance();
   // Lasts until the leader's call returns, so that no new epoch blocks further threads.
   private boolean isOutputHung;
   private long lastUnblockedMillis;
@@ -140,6 +142,8 @@ final class JobDriver {
             "waiting for "
                 + activeId
                 + ", which started while this job lacked workers, memory or storage");
+      } else if (!describeHeapShortage().isEmpty()) {
+        job.proposeState(JobState.PAUSED, describeHeapShortage());
       } else if (epochs != null && job.getData().hasGraph()) {
         if (pinner.advancePinning()) {
           epochs.advanceEpochs();
@@ -167,6 +171,7 @@ final class JobDriver {
         ? finisher.isPublicationPaused()
         : membership.getLiveCount() < job.getReplicated().getMinWorkerCount()
             || memory.lacksMemory()
+            || !describeHeapShortage().isEmpty()
             || !claimer.getAbsenceReason().isEmpty()
             || isOutputHung
             || (stages != null && stages.isBlockedByExits())
@@ -257,6 +262,10 @@ final class JobDriver {
         .orElse("");
   }
 
+  private String describeHeapShortage() {
+    return memory.describeHeapShortage(programHeap);
+  }
+
   private String describeOutputStall() {
     return context.getStalls().describeStall(job.getData().getSpec().getOutputLocation());
   }
@@ -271,6 +280,7 @@ final class JobDriver {
     context.runWithRetries(
         newMaster::loadProgram,
         requirements -> {
+          programHeap = requirements.getProgramHeap();
           stages =
               new StageDriver(job, context, membership, messages, memory, hostSpeeds, requirements);
           epochs =

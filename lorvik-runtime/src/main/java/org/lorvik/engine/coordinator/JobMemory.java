@@ -4,18 +4,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.placement.PartitionSizes;
+import org.lorvik.engine.program.InstanceHeap;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.MemoryFlags;
+import org.lorvik.engine.proto.ProgramHeap;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerInfo;
 
 /** Estimates the sizes of a job's partitions, and limits how much of them each worker may own. */
 final class JobMemory {
+  // One job's program instances, or one of its readers, may take 85% of a worker's heap.
+  private static final int CONCURRENT_PROGRAMS_HEAP_DIVISOR = 8;
+
   /** The same for a worker's next incarnation, unless that has more or less memory for the job. */
   private record WorkerSize(String id, long memoryBytes) {}
 
@@ -74,6 +80,40 @@ final class JobMemory {
 
   long getOtherJobsBytes() {
     return membership.getLiveWorkers().stream().mapToLong(this::getOtherJobsBytes).sum();
+  }
+
+  /**
+   * Returns why the job must wait for the heap that other jobs' program instances retain, or "". A
+   * job with shards never waits, so no two jobs wait for each other.
+   */
+  String describeHeapShortage(ProgramHeap ownHeap) {
+    if (job.getData().getShardsCount() > 0) {
+      return "";
+    }
+    // A job with an outcome has been closed on the workers.
+    List<ProgramHeap> otherHeaps =
+        cluster.getStartedJobs().stream()
+            .map(ReplicatedJob::getData)
+            .filter(other -> other.getShardsCount() > 0 && !other.hasOutcome())
+            .filter(other -> other.getGraph().hasProgramHeap())
+            .map(other -> other.getGraph().getProgramHeap())
+            .toList();
+    if (otherHeaps.isEmpty()) {
+      return "";
+    }
+    for (WorkerInfo worker : membership.getLiveWorkers()) {
+      int threadCount = worker.getThreadCount();
+      long requiredBytes =
+          Stream.concat(Stream.of(ownHeap), otherHeaps.stream())
+              .mapToLong(heap -> InstanceHeap.getRetainedBytes(heap, threadCount))
+              .sum();
+      long limitBytes = worker.getHeapBytes() / CONCURRENT_PROGRAMS_HEAP_DIVISOR;
+      if (requiredBytes > limitBytes) {
+        return "not enough memory: the program instances of this job and of other paused jobs require %d bytes of heap on %s, but concurrent jobs may retain %d bytes; the job starts when those jobs have ended"
+            .formatted(requiredBytes, worker.getId(), limitBytes);
+      }
+    }
+    return "";
   }
 
   /** Returns the most memory for partitions that the cluster has had. A job may wait for it. */

@@ -19,6 +19,7 @@ final class EpochFence {
   private Consumer<Frame> receiver = _ -> {};
   // The rounds that prepare moves count down from the lowest round of an epoch.
   private int advanceRound = Frame.OUTPUT_ROUND;
+  private long advanceEpoch;
   private Predicate<Frame> isFromFutureOwner = _ -> false;
   private Consumer<Frame> advanceReceiver = _ -> {};
   private long rejectedFrameCount;
@@ -57,10 +58,22 @@ final class EpochFence {
     if (roundEpoch > epoch) {
       openEpoch(roundEpoch, _ -> false, _ -> {});
     }
+    advanceEpoch = roundEpoch;
     advanceRound = round;
     isFromFutureOwner = isFromSender;
     advanceReceiver = roundReceiver;
     checkEarlyFrames();
+  }
+
+  /**
+   * Releases the round's receiver, which retains its job's program instances. Does nothing if
+   * another job has opened a round since.
+   */
+  void closeAdvanceRound(long roundEpoch) {
+    if (roundEpoch == advanceEpoch) {
+      isFromFutureOwner = _ -> false;
+      advanceReceiver = _ -> {};
+    }
   }
 
   /** Does nothing if another job has opened an epoch since. */

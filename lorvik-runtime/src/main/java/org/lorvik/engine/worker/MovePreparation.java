@@ -23,6 +23,7 @@ final class MovePreparation {
   private @Nullable StateHandover handover;
   private BitSet subscriberIds = new BitSet();
   private @Nullable StateSource states;
+  private long lastRoundEpoch;
 
   MovePreparation(
       JobChannel channel,
@@ -42,6 +43,7 @@ final class MovePreparation {
   }
 
   void startRound(long epoch, Configure move, List<ShardAssignment> ownShards) {
+    lastRoundEpoch = epoch;
     freeStates();
     if (move.hasHandoverSuperstep()) {
       handover = new StateHandover(channel, pool, shardSet, executor, epoch, move, ownShards);
@@ -88,6 +90,7 @@ final class MovePreparation {
   }
 
   void cancelRounds() {
+    fence.closeAdvanceRound(lastRoundEpoch);
     freeStates();
     freeSubscriptions();
   }

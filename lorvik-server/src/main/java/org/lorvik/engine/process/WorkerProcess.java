@@ -129,6 +129,7 @@ public final class WorkerProcess implements AutoCloseable {
                 ProcessIdentity.findProcess(pid).map(ProcessIdentity::startTicks).orElse(0L))
             .setDataDirectory(directory.toString())
             .setThreadCount(threadCount)
+            .setHeapBytes(Runtime.getRuntime().maxMemory())
             .setCoreCount(Runtime.getRuntime().availableProcessors())
             .setMemoryBytes(options.memoryBytes())
             .build();

@@ -61,6 +61,9 @@ final class Cluster {
   /** The memory for partitions of the workers that start from now on. */
   long workerMemoryBytes;
 
+  /** The heap that every program is measured to retain on a worker. */
+  long programHeapBytes;
+
   /** The limit for all slow computations after the last fault, which ends a livelock. */
   long maxSlowWorkDuration;
 

@@ -18,15 +18,7 @@ import org.lorvik.storage.BlockingCall;
 /** One coordinator process: the production state machine and its simulated connections. */
 final class CoordinatorNode implements CoordinatorNetwork {
   // Segments are short, so that most jobs archive events, and many redos read archived records.
-  static final CoordinatorConfig CONFIG =
-      new CoordinatorConfig(
-          "mem:/cluster",
-          4000,
-          /* probesHosts= */ true,
-          /* probesProcesses= */ true,
-          /* encryptsFrames= */ true,
-          InProcessMaster::new,
-          /* historySegmentLength= */ 3);
+  static final int HISTORY_SEGMENT_LENGTH = 3;
 
   final int host;
   final SimulatedProcess process;
@@ -43,7 +35,17 @@ final class CoordinatorNode implements CoordinatorNetwork {
     this.cluster = cluster;
     this.host = host;
     this.process = new SimulatedProcess(cluster.queue, cluster.scenario.maxWorkDuration());
-    this.coordinator = new Coordinator(CONFIG, process, this, cluster.storage.createView(host));
+    CoordinatorConfig config =
+        new CoordinatorConfig(
+            "mem:/cluster",
+            4000,
+            /* probesHosts= */ true,
+            /* probesProcesses= */ true,
+            /* encryptsFrames= */ true,
+            (spec, storage) ->
+                new MeasuredMaster(new InProcessMaster(spec, storage), cluster.programHeapBytes),
+            HISTORY_SEGMENT_LENGTH);
+    this.coordinator = new Coordinator(config, process, this, cluster.storage.createView(host));
   }
 
   void acceptConnection(ControlConnection connection) {

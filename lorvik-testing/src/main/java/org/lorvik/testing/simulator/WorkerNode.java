@@ -25,6 +25,8 @@ import org.lorvik.engine.worker.WorkerResources;
 
 /** One worker process: the production state machine and its simulated connections and disk. */
 final class WorkerNode implements WorkerNetwork {
+  static final long HEAP_BYTES = 1 << 20;
+
   static final String DISK_LOCATION = "file:/disk";
 
   private static final long PEER_TIMEOUT = 3 * EventQueue.SECOND;
@@ -70,6 +72,7 @@ final class WorkerNode implements WorkerNetwork {
             .setStartTicks(cluster.queue.getTime())
             .setCoreCount(Short.MAX_VALUE)
             .setThreadCount(1 + cluster.queue.random.nextInt(2))
+            .setHeapBytes(HEAP_BYTES)
             .setMemoryBytes(MemoryReserve.getRequiredBytes(cluster.workerMemoryBytes, 1))
             .build();
     this.worker =

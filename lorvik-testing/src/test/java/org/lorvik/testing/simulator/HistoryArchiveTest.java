@@ -17,7 +17,7 @@ import org.lorvik.engine.proto.JobState;
 
 /** Runs a leader without workers, on jobs whose commands the test proposes. */
 class HistoryArchiveTest {
-  private static final int SEGMENT_LENGTH = CoordinatorNode.CONFIG.historySegmentLength();
+  private static final int SEGMENT_LENGTH = CoordinatorNode.HISTORY_SEGMENT_LENGTH;
 
   private final Cluster cluster =
       new Cluster(

@@ -145,6 +145,26 @@ class PausedJobTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"16, COMPLETED", "15, PAUSED"})
+  void jobWaitsUnlessItsProgramFitsBesidePausedProgram(int heapDivisor, JobState expectedState) {
+    Cluster cluster =
+        runJobs(
+            each -> each.programHeapBytes = WorkerNode.HEAP_BYTES / heapDivisor,
+            LARGE_JOB.withMinWorkers(3),
+            SMALL_JOB,
+            KILL_WORKER,
+            new Step(each -> each.queue.getTime() > 30 * SECOND, each -> each.log.electLeader()),
+            new Step(
+                each -> each.queue.getTime() > 60 * SECOND,
+                each -> {
+                  assertThat(getStatus(each, 1).getState()).isEqualTo(expectedState);
+                  each.addWorker();
+                }));
+
+    assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2).containsEntry("recovery", 1);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"mem:/output-0", "mem:/output-[0]/part-*"})
   void jobDoesNotOvertakeTheWriterOfItsInput(String input) {
     JobSpec.Builder reader = JobSpec.newBuilder().setOutputLocation("mem:/output-2");
@@ -167,8 +187,13 @@ class PausedJobTest {
         ADD_WORKER_AFTER_SMALL_JOB);
   }
 
-  /** Runs two jobs on three workers, of which two cannot hold the large job. */
   private static Cluster runJobs(Scenario.JobPlan first, Scenario.JobPlan second, Step... steps) {
+    return runJobs(_ -> {}, first, second, steps);
+  }
+
+  /** Runs two jobs on three workers, of which two cannot hold the large job. */
+  private static Cluster runJobs(
+      Consumer<Cluster> setup, Scenario.JobPlan first, Scenario.JobPlan second, Step... steps) {
     long graphBytes =
         Simulation.getReferenceResult(LARGE_WORKLOAD).partitionMemoryBytes().stream()
             .mapToLong(size -> size)
@@ -183,6 +208,7 @@ class PausedJobTest {
             scenario,
             each -> {
               each.submitsInOrder = true;
+              setup.accept(each);
               runSteps(each, remainingSteps);
             });
     assertThat(remainingSteps).isEmpty();
