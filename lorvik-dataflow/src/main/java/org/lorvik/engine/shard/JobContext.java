@@ -26,6 +26,7 @@ import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.ProgramSpec;
 import org.lorvik.engine.proto.RunSpec;
+import org.lorvik.storage.RetainedHeap;
 import org.lorvik.storage.Storage;
 
 /** What the shards of one job on one worker share: the graph, the program and the threads. */
@@ -49,6 +50,7 @@ final class JobContext implements AutoCloseable {
   final ExchangeContext exchange;
   private final BooleanSupplier hasJobEnded;
   private final ProgramClass programClass;
+  private final Runnable heapRelease;
 
   JobContext(Configure configuration, ShardResources resources) throws IOException {
     this.storage = resources.storage();
@@ -92,6 +94,9 @@ final class JobContext implements AutoCloseable {
           new PartitionRunner(index, graph, instances.get(index), channels, spec.getSeed());
     }
     this.exchange = new ExchangeContext(graph, channels, pool, executor);
+    this.heapRelease =
+        RetainedHeap.PROCESS.retainBytes(
+            InstanceHeap.getRetainedBytes(configuration.getProgramHeap(), runners.length));
   }
 
   @Nullable CheckpointReader openCheckpoint(@Nullable CheckpointManifest checkpoint) {
@@ -166,6 +171,7 @@ final class JobContext implements AutoCloseable {
 
   @Override
   public void close() {
+    heapRelease.run();
     exchange.close();
     for (PartitionRunner runner : runners) {
       runner.close();

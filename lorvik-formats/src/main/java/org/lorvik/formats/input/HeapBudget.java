@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.concurrent.Semaphore;
 import org.apache.commons.io.function.IOSupplier;
+import org.lorvik.storage.RetainedHeap;
 
 /** Counts the heap of readers and writers. One that does not fit waits for earlier ones. */
 public final class HeapBudget {
@@ -38,7 +39,8 @@ public final class HeapBudget {
   /** Reserves {@code bytes}, or the whole budget if that is less, while {@code action} runs. */
   public <T> T runReserved(String description, long bytes, IOSupplier<T> action)
       throws IOException {
-    int mebibytes = Math.clamp(bytes >> 20, 1, sharedMebibytes);
+    int mebibytes =
+        Math.clamp(RetainedHeap.PROCESS.scaleReservation(bytes) >> 20, 1, sharedMebibytes);
     try {
       freeMebibytes.acquire(mebibytes);
     } catch (InterruptedException _) {

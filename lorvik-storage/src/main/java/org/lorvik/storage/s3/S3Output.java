@@ -9,6 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.storage.AtomicOutput;
 import org.lorvik.storage.FencedDirectories;
+import org.lorvik.storage.RetainedHeap;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 
@@ -64,7 +65,7 @@ final class S3Output extends AtomicOutput {
       if (bufferedSize + size > buffer.length) {
         int capacity = Math.clamp(2L * buffer.length, bufferedSize + size, partSize);
         if (capacity > MAX_UNRESERVED_BYTES) {
-          reservation.reserveBytes(partSize);
+          reservation.reserveBytes(RetainedHeap.PROCESS.scaleReservation(partSize));
         }
         buffer = Arrays.copyOf(buffer, capacity);
       }
