@@ -11,14 +11,17 @@ import java.lang.invoke.MethodType;
 import java.lang.invoke.MutableCallSite;
 import java.net.URL;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Enumeration;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.api.VertexProgram;
+import org.lorvik.engine.job.InterruptibleThreads;
 
 /**
  * Loads a user's jar. The jar sees the JDK and the vertex program API, but none of the engine's
@@ -28,7 +31,7 @@ public final class JarClassLoader extends ClassLoader implements Closeable {
   private static final String API_PREFIX = VertexProgram.class.getPackageName() + ".";
 
   private final JarFile jar;
-  private final ProgramThreads threads = new ProgramThreads();
+  private final InterruptibleThreads threads = new InterruptibleThreads();
   private final MutableCallSite loopCheck =
       new MutableCallSite(MethodHandles.empty(MethodType.methodType(void.class)));
 
@@ -38,7 +41,17 @@ public final class JarClassLoader extends ClassLoader implements Closeable {
     jar = LocalJars.openCopy(content, jarDirectory);
   }
 
-  ProgramThreads getThreads() {
+  /** Returns the innermost frame of the jar on one thread's stack. */
+  Optional<String> findRunningCall() {
+    return threads.listThreads().stream()
+        .flatMap(thread -> Arrays.stream(thread.getStackTrace()))
+        .filter(frame -> frame.getClassLoaderName() == null && frame.getModuleName() == null)
+        .map(StackTraceElement::toString)
+        .findFirst();
+  }
+
+  /** Returns the engine's threads that are running the jar's code. */
+  InterruptibleThreads getThreads() {
     return threads;
   }
 

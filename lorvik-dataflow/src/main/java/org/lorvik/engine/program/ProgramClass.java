@@ -87,7 +87,7 @@ public final class ProgramClass {
   /** Returns a stack frame of the jar that a thread is running. Thread-safe. */
   public Optional<String> findRunningCall() {
     return constructor.getDeclaringClass().getClassLoader() instanceof JarClassLoader loader
-        ? loader.getThreads().findRunningCall()
+        ? loader.findRunningCall()
         : Optional.empty();
   }
 

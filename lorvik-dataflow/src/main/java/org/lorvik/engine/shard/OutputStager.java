@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.graph.OutputFiles;
+import org.lorvik.engine.job.InterruptibleThreads;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -35,7 +35,7 @@ public final class OutputStager implements AutoCloseable {
   private final List<Integer> ownFiles = new ArrayList<>();
   private final Map<Integer, OutputRows> incompleteFiles = new HashMap<>();
   private final Queue<OutputRows> completeFiles = new ArrayDeque<>();
-  private final Set<Thread> writingThreads = new HashSet<>();
+  private final InterruptibleThreads writingThreads = new InterruptibleThreads();
   private List<TopValue> topValues = List.of();
   private boolean isClosed;
 
@@ -104,6 +104,7 @@ public final class OutputStager implements AutoCloseable {
               onStaged.accept(writer.writeFile(rows));
               isStaged = true;
             } finally {
+              writingThreads.removeCurrentThread();
               endWrite(rows, isStaged);
             }
           }
@@ -119,7 +120,7 @@ public final class OutputStager implements AutoCloseable {
   @Override
   public synchronized void close() {
     isClosed = true;
-    writingThreads.forEach(Thread::interrupt);
+    writingThreads.interruptThreads();
     incompleteFiles.values().forEach(OutputRows::close);
     incompleteFiles.clear();
     completeFiles.forEach(OutputRows::close);
@@ -137,17 +138,12 @@ public final class OutputStager implements AutoCloseable {
   private synchronized @Nullable OutputRows startWrite() {
     OutputRows rows = completeFiles.poll();
     if (rows != null) {
-      writingThreads.add(Thread.currentThread());
+      writingThreads.addCurrentThread();
     }
     return rows;
   }
 
   private synchronized void endWrite(OutputRows rows, boolean isStaged) {
-    writingThreads.remove(Thread.currentThread());
-    if (isClosed) {
-      // The interrupt must not reach this thread's next work.
-      Thread.interrupted();
-    }
     if (isStaged || isClosed) {
       rows.close();
     } else {

@@ -49,11 +49,11 @@ class ProgramThreadsTest {
       var _ =
           new ProgramWatchdog(
               type,
-              () -> loader.getThreads().findRunningCall().orElse("").contains("Sleeper.run("),
+              () -> loader.findRunningCall().orElse("").contains("Sleeper.run("),
               "the job has ended");
 
       assertThat(isInterrupted.get()).isFalse();
-      assertThat(loader.getThreads().findRunningCall()).isEmpty();
+      assertThat(loader.findRunningCall()).isEmpty();
     }
   }
 

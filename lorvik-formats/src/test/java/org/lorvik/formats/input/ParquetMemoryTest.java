@@ -16,10 +16,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Gatherers;
@@ -29,6 +33,8 @@ import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.formats.EdgeSink;
 import org.lorvik.formats.output.OutputFormat;
 import org.lorvik.formats.output.ResultColumn;
@@ -113,6 +119,43 @@ class ParquetMemoryTest {
     assertThatThrownBy(() -> budget.runReader("file:/a", 85 << 20, 0, () -> Long.parseLong("x")))
         .isInstanceOf(NumberFormatException.class);
     assertThat(budget.runReader("file:/a", 85 << 20, 0, () -> "read")).isEqualTo("read");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 25, true", "true, 26, false", "false, 25, false"})
+  void onlyInterruptedHoldersAllowThreeQuartersOfTheHeap(
+      boolean isInterrupted, long mebibytes, boolean isGranted) throws Exception {
+    HeapBudget budget = new HeapBudget(100 << 20);
+    CompletableFuture<Boolean> holderStarted = new CompletableFuture<>();
+    CompletableFuture<Boolean> holderEnded = new CompletableFuture<>();
+    Thread holder =
+        Thread.ofPlatform()
+            .daemon()
+            .start(
+                new FutureTask<>(
+                    () ->
+                        budget.runReserved(
+                            "holder",
+                            50 << 20,
+                            () -> {
+                              holderStarted.complete(true);
+                              // Keeps the interrupt status, as a blocked system call does.
+                              while (!holderEnded.isDone()) {
+                                LockSupport.parkNanos(1_000_000);
+                              }
+                              return true;
+                            })));
+    holderStarted.join();
+    FutureTask<Boolean> next =
+        new FutureTask<>(() -> budget.runReserved("next", mebibytes << 20, () -> true));
+    Thread nextThread = Thread.startVirtualThread(next);
+    if (isInterrupted) {
+      holder.interrupt();
+    }
+
+    assertThat(nextThread.join(Duration.ofSeconds(isGranted ? 60 : 2))).isEqualTo(isGranted);
+    holderEnded.complete(true);
+    assertThat(next.get()).isTrue();
   }
 
   private static String runInHeap(int mebibytes, Class<?> mainClass, Path path)
