@@ -177,14 +177,22 @@ final class JobDriver {
     return isBlocked() ? context.getNowMillis() - lastUnblockedMillis : 0;
   }
 
-  /** Returns whether another job can use the workers without any loss to this one. */
+  /** Returns whether another job can use the workers without any loss of this one's results. */
   boolean canYieldWorkers() {
     return finisher.isPublicationPaused()
-        || ((stages == null || !stages.hasRunningAttempt())
+        || ((stages == null || !stages.hasRunningAttempt() || areTasksHung())
             && (epochs == null || epochs.canEndEpoch()));
   }
 
+  /** Only the tasks of an import or a generation write to the output. */
+  private boolean areTasksHung() {
+    return isOutputHung && !job.getData().getSpec().hasRun();
+  }
+
   void yieldWorkers() {
+    if (stages != null && areTasksHung()) {
+      stages.suspendAttempts();
+    }
     if (epochs != null) {
       epochs.endEpoch();
     }

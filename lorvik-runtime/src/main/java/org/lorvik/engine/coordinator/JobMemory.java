@@ -76,6 +76,19 @@ final class JobMemory {
     return membership.getLiveWorkers().stream().mapToLong(this::getOtherJobsBytes).sum();
   }
 
+  /** Also counts the tasks of an earlier job, which keep their memory while its output hangs. */
+  boolean isHeldByOtherJobs() {
+    return getOtherJobsBytes() > 0
+        || cluster.getStartedJobs().stream()
+            .map(ReplicatedJob::getData)
+            .anyMatch(
+                other ->
+                    other.getNumber() < job.getData().getNumber()
+                        && !other.getSpec().hasRun()
+                        && other.hasStage()
+                        && !other.hasOutcome());
+  }
+
   /** Returns the most memory for partitions that the cluster has had. A job may wait for it. */
   long getPeakClusterBytes() {
     return cluster.getPeakPartitionBytes();
@@ -84,7 +97,7 @@ final class JobMemory {
   /** Returns whether memory is missing that the cluster has had, or is held by other jobs. */
   boolean isCapacityReduced() {
     return cluster.sumPartitionBytes(membership.getUsableWorkers()) < getPeakClusterBytes()
-        || getOtherJobsBytes() > 0;
+        || isHeldByOtherJobs();
   }
 
   /** Returns whether the graph's estimated size exceeds what the cluster has ever had. */

@@ -79,6 +79,7 @@ final class StageDriver {
   private long membershipVersion = -1;
   private boolean hasNewWork;
   private boolean isStageFinished;
+  private boolean isSuspended;
   private String pauseReason = "";
 
   StageDriver(
@@ -114,6 +115,13 @@ final class StageDriver {
     return exits.isBlocked();
   }
 
+  /** Cancels the attempts. Their tasks start again in {@link #advanceStages}. */
+  void suspendAttempts() {
+    attempts.cancelAttempts(_ -> true).forEach(this::requeueTask);
+    hasNewWork = true;
+    isSuspended = true;
+  }
+
   void advanceStages() {
     if (memory.lacksMemory()) {
       return;
@@ -122,6 +130,10 @@ final class StageDriver {
       membershipVersion = membership.getVersion();
       requeueLostAttempts();
       recoverLostFiles();
+    }
+    if (isSuspended) {
+      isSuspended = false;
+      attempts.announceResumption();
     }
     if (finalPlan != null && attempts.isEmpty()) {
       followFinalPlan(finalPlan);
@@ -361,7 +373,7 @@ final class StageDriver {
       restartStages(Stage.getDefaultInstance(), failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.LOCAL_FILE_UNAVAILABLE) {
       restartStages(StageResults.getRestartStage(getStage()), failure.getMessage());
-    } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT && memory.getOtherJobsBytes() > 0) {
+    } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT && memory.isHeldByOtherJobs()) {
       waitingTasks.addLastTask(taskIndex);
       memory.pauseForMemory(failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT && taskMemory.excludeWorker(worker)) {

@@ -95,6 +95,18 @@ final class TaskAttempts {
     return selected;
   }
 
+  /** Makes the workers report the blocked calls of this job's attempts again. */
+  void announceResumption() {
+    streamAll()
+        .map(attempt -> attempt.worker().getIncarnation())
+        .distinct()
+        .sorted()
+        .forEach(
+            incarnation ->
+                membership.sendMessage(
+                    incarnation, messages.createMessage().setResumeTasks(true).build()));
+  }
+
   /** Removes the attempts whose connection has ended, and returns those that were not cancelled. */
   List<Attempt> removeLostAttempts() {
     cancelledByName.values().removeIf(attempt -> !isRunning(attempt));

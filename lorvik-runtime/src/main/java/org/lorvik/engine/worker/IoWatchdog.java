@@ -5,10 +5,10 @@ import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.log.LogDisk;
 import org.lorvik.engine.proto.IoStall;
@@ -17,6 +17,7 @@ import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.storage.BlockingCall;
 import org.lorvik.storage.Durability;
 import org.lorvik.storage.FencedDirectories;
+import org.lorvik.storage.Locations;
 import org.lorvik.storage.Storage;
 import org.lorvik.storage.StorageOutput;
 import org.lorvik.storage.TemporaryNames;
@@ -82,12 +83,22 @@ final class IoWatchdog {
   /**
    * Stops reporting the pending calls in staging directories, and replaces their threads. Called
    * when a job loses this worker: no other job waits for them, since they run concurrently.
+   *
+   * @param awaitedDirectory the staging directory of the next job's earlier tasks, if any. That job
+   *     waits for their calls, so those are reported again
    */
-  void abandonOutputCalls() {
-    List<BlockingCall> calls =
+  void abandonOutputCalls(@Nullable String awaitedDirectory) {
+    Set<BlockingCall> calls =
         resources.ioMonitor().pendingCalls().get().stream()
             .filter(call -> FencedDirectories.findFence(call.getLocation()).isPresent())
-            .toList();
+            .filter(
+                call ->
+                    awaitedDirectory == null
+                        || !Locations.isWithin(call.getLocation(), awaitedDirectory))
+            .collect(Collectors.toSet());
+    if (abandonedCalls.retainAll(calls)) {
+      scheduler.setBlockedThreadCount(abandonedCalls.size());
+    }
     if (abandonedCalls.addAll(calls)) {
       scheduler.setBlockedThreadCount(abandonedCalls.size());
       // One of them may be the probe.

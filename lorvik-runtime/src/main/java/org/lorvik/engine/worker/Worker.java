@@ -47,6 +47,8 @@ public final class Worker implements WorkerEvents {
   private final WorkerResources resources;
   // Outlives an incarnation. Jobs share no slots, since a task of an ended job may never return.
   private final Map<Long, TaskSlots> taskSlotsByJob = new HashMap<>();
+  // The staging directories that the tasks in those slots write to.
+  private final Map<Long, String> taskOutputsByJob = new HashMap<>();
   private final IoWatchdog watchdog;
   private final EpochFence fence = new EpochFence();
   private long heartbeatTimeoutMillis = DEFAULT_HEARTBEAT_TIMEOUT_MILLIS;
@@ -178,13 +180,19 @@ public final class Worker implements WorkerEvents {
     if (jobs.hasEnded(message.getJobNumber())) {
       return;
     }
-    if (message.hasRunTask() || message.hasConfigure() || message.hasPreload()) {
+    if (message.hasRunTask()
+        || message.hasResumeTasks()
+        || message.hasConfigure()
+        || message.hasPreload()) {
       WorkerJob previous = jobs.findActiveJob();
       if (previous == null || previous.getJobNumber() != message.getJobNumber()) {
-        watchdog.abandonOutputCalls();
+        watchdog.abandonOutputCalls(taskOutputsByJob.get(message.getJobNumber()));
       }
       jobs.activateJob(message.getJobNumber(), this::createJob);
       scheduleKeepalive();
+    }
+    if (message.hasRunTask() && !message.getRunTask().getSpec().hasRun()) {
+      taskOutputsByJob.put(message.getJobNumber(), message.getRunTask().getStagingDirectory());
     }
     if (message.hasConfigure()) {
       network.discardFramesBefore(message.getEpoch());
@@ -208,6 +216,7 @@ public final class Worker implements WorkerEvents {
     jobs.endJobs(lastNumber, message.getUnfinishedJobNumbersList(), onStopped);
     fence.rejectJobs(jobs::hasEnded);
     taskSlotsByJob.keySet().removeIf(jobs::hasEnded);
+    taskOutputsByJob.keySet().removeIf(jobs::hasEnded);
   }
 
   /** Forgets the counters of an earlier cluster whose coordinators had the same addresses. */
@@ -222,6 +231,7 @@ public final class Worker implements WorkerEvents {
     jobs.closeJobs(_ -> true);
     jobs = new WorkerJobs();
     taskSlotsByJob.clear();
+    taskOutputsByJob.clear();
     fence.resetCounters();
     network.discardFramesBefore(0);
     term = 0;

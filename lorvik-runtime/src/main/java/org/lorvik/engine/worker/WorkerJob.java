@@ -115,7 +115,7 @@ final class WorkerJob {
 
   void handleMessage(CoordinatorMessage message) {
     taskExecutor.handleMessage(message);
-    if (message.hasRunTask() || message.hasCancelAttempt()) {
+    if (message.hasRunTask() || message.hasCancelAttempt() || message.hasResumeTasks()) {
       return;
     }
     if (message.hasConfigure()) {

@@ -22,7 +22,7 @@ import org.lorvik.engine.protocol.Scheduler.ExecutorKind;
 import org.lorvik.storage.BlockingCall;
 import org.lorvik.storage.FileStatus;
 
-/** The first job's output hangs, fails or is slow during its publication. */
+/** The first job's output hangs, fails or is slow. */
 class HungOutputTest {
   private static final String OUTPUT = "mem:/share/output";
   private static final long DURATION = 150 * SECOND;
@@ -48,6 +48,34 @@ class HungOutputTest {
 
     cluster.storage.errorInjector = _ -> Optional.empty();
     runEventsUntil(() -> getState(0) == JobState.COMPLETED);
+  }
+
+  @Test
+  void hungTasksYieldWorkersAndAreReportedAfterResumption() {
+    runEventsUntil(() -> cluster.members.size() == 2);
+    List<BlockingCall> workerCalls = new ArrayList<>();
+    blockWorkers(DURATION, workerCalls);
+    submitJob(OUTPUT);
+    submitJob("mem:/other");
+    runEventsUntil(() -> cluster.queue.getTime() > 5 * SECOND);
+    String file = cluster.storage.files.listDirectory(OUTPUT).getFirst().location() + "/file";
+    try (var call = BlockingCall.startCall(BlockingCall.Operation.WRITE, file, 0)) {
+      workerCalls.add(call);
+    }
+    // Only the first job's tasks stay blocked.
+    blockWorkers(0, workerCalls);
+    blockOutputAfter(_ -> true);
+
+    runEventsUntil(() -> getState(1) == JobState.COMPLETED);
+    assertThat(cluster.queue.getTime()).isLessThan(60 * SECOND);
+    assertThat(getState(0)).isEqualTo(JobState.PAUSED);
+
+    cluster.storage.errorInjector = _ -> Optional.empty();
+    pendingCalls.clear();
+    cluster.expectedEvictionCause = "is blocked in a call to write " + file;
+    runEventsUntil(() -> getState(0) == JobState.COMPLETED);
+    assertThat(cluster.getEventCount("expected eviction")).isEqualTo(1);
+    assertThat(cluster.queue.getTime()).isLessThan(DURATION);
   }
 
   @Test
@@ -154,6 +182,12 @@ class HungOutputTest {
     // The leader has no other work on this executor.
     process.blockExecutor(ExecutorKind.LOG, DURATION, () -> pendingCalls);
     process.submitWork(ExecutorKind.LOG, () -> true, _ -> {}, _ -> {});
+  }
+
+  private void blockWorkers(long duration, List<BlockingCall> calls) {
+    for (WorkerNode worker : cluster.workers) {
+      worker.process.blockExecutor(ExecutorKind.CONCURRENT, duration, () -> calls);
+    }
   }
 
   private void startCall() {
