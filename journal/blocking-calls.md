@@ -26,11 +26,12 @@ A model listed them by searching the main sources for waits, unbounded loops and
 | Retries of unavailable storage (`EpochSteps`, `CheckpointUploader`, `PartitionTopology`) | The end of the epoch or job. Meanwhile `PAUSED` with the error, or an eviction by `AccessFailures` |
 | Retries of a damaged file | 3 attempts |
 | The locks of `FileLogDisk` and `StandbyCopies`, a log backlog, a job's cleanup | The I/O calls above |
-| `HeapBudget`, `ZstdWindowBudget`, the decoding permits of `SectionTable` | The holders' work. The first two also end at an interrupt |
+| `HeapBudget`, `ZstdWindowBudget`, the decoding permits of `SectionTable` | The holders' work. The first two also end at an interrupt. `HeapBudget` [overdraws](bug-blocked-interrupt.md) if its holders hang |
 | A checkpoint's pacing | Its end time, or the epoch's end |
 | A peer's shuffle file (`ShuffleService`, `RpcClient`) | Two handshake timeouts, or the task's cancellation |
 | A peer's frames | [The link's timeout](../docs/recovery.md#link-faults), then an eviction |
 | The leader | Unanswered heartbeats cause a reconnection, without limit |
+| `Thread.interrupt` of a thread in a file channel's call | That call. [Another thread](bug-blocked-interrupt.md) waits for it |
 | The program's constructor; `computeVertex` | Its time limit; [a cancellation](bug-blocked-vertex.md) |
 | A drain at SIGTERM; `EventThread.close` | 25 s; 5 s per executor |
 
@@ -64,7 +65,7 @@ A model listed them by searching the main sources for waits, unbounded loops and
 
 ## Visible, but not ended
 
-- A connector's listing, move or deletion has no timeout, since its duration depends on the data. The job gets the general reason, and can be cancelled.
-- A leader whose mount alone hangs is not replaced. Its job is `PAUSED` until an operator stops that coordinator.
+- A connector's listing, move or deletion has no timeout, since its duration depends on the data. The job gets the general reason, and can be cancelled (`coordinators/hung_connector_listing_hangs_job`).
+- A leader whose mount alone hangs is not replaced. Its job is `PAUSED` until an operator stops that coordinator (`coordinators/hung_leader_mount_pauses_job`).
 - If a cancelled job's superstep is blocked in a graph's read on every worker, the next job is `PAUSED` with that call.
 - A job that waits for its input's or graph's storage keeps the workers until it is cancelled.
