@@ -88,7 +88,8 @@ final class MountGuard implements StorageGuard {
             .filter(mount -> mount.location().equals(location))
             .filter(
                 mount ->
-                    coveredMountPoints.contains(mount.getMountPoint()) || table.isSelfBind(mount))
+                    coveredMountPoints.contains(mount.getMountPoint())
+                        || (table.isSelfBind(mount) && !isInsideShare(table, mount)))
             .map(Mount::getMountPoint);
     List<MountPoint> expectedMounts =
         streamMountPoints(location)
@@ -98,6 +99,17 @@ final class MountGuard implements StorageGuard {
     return bareMount.isEmpty() && expectedMounts.stream().anyMatch(table::providesMountPoint)
         ? List.of()
         : expectedMounts;
+  }
+
+  /** A subdirectory of a share may be mounted at its own path, for example to make it writable. */
+  private boolean isInsideShare(MountTable table, Mount mount) {
+    return table
+        .findParentMount(mount)
+        .filter(
+            parent ->
+                parent.isNetwork()
+                    || reportedMountPoints.contains(new MountPoint(parent.location(), "")))
+        .isPresent();
   }
 
   private void checkMountPoint(String mountPoint) throws IOException {

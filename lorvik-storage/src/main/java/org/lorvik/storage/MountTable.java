@@ -68,10 +68,14 @@ record MountTable(List<Mount> mounts) {
 
   /** Returns whether {@code mount} only binds its mount point onto itself. */
   boolean isSelfBind(Mount mount) {
-    return findMount(mount.location.substring(0, mount.location.lastIndexOf('/')))
+    return findParentMount(mount)
         .filter(parent -> parent.device.equals(mount.device))
         .map(parent -> parent.root + mount.location.substring(parent.location.length()))
         .equals(Optional.of(mount.root));
+  }
+
+  Optional<Mount> findParentMount(Mount mount) {
+    return findMount(mount.location.substring(0, mount.location.lastIndexOf('/')));
   }
 
   /** Of several mounts on one directory, the last is visible. */

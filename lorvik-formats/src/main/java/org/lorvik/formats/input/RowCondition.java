@@ -32,18 +32,13 @@ final class RowCondition {
   private static final Pattern NUMERIC_PREFIX = Pattern.compile("[-+.\\p{Sc}]*+\\d");
   private static final Pattern TIMESTAMP =
       Pattern.compile("\\d{4}-\\d\\d-\\d\\d[T ](\\d\\d|\\d(?=:|\\z))");
-  private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
-  // As in 15/01/2026, 2026-1-5, 15 Jan 2026 or "Thu, Jan 15, 2026".
-  private static final Pattern OTHER_DATE =
-      Pattern.compile(
-          "(?i)\\d{1,4}([-/.])\\d\\d?\\1\\d{1,4}(?![\\d.])|(\\p{L}++,? )?(\\d\\d?[-. ]++)?"
-              + "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\\p{L}*+[-., ]++\\d");
   private static final int DATE_LENGTH = 10;
   private static final int MAX_CACHED_COUNT = 1024;
   private static final int MAX_CACHED_LENGTH = 64;
 
   final String columnName;
   private final boolean isNegated;
+  private final boolean hasDateLiteral;
   private final String decimalSeparator;
   private final List<Predicate<String>> alternatives = new ArrayList<>();
   private final Set<String> listedTexts = new HashSet<>();
@@ -63,6 +58,7 @@ final class RowCondition {
       listedTexts.add(removeQuotes(literal.group()));
       alternatives.add(createPredicate(operator.substring(isNegated ? 1 : 0), literal.group()));
     }
+    hasDateLiteral = listedTexts.stream().anyMatch(DateFormats::isDate);
     if (alternatives.size() > 1 && operator.matches("[<>]=?")) {
       throw new InvalidInputException(
           "the filter compares column '%s' with the list %s, but %s requires one value; write decimals with a point"
@@ -202,15 +198,14 @@ final class RowCondition {
     };
   }
 
-  /** Refuses a date that cannot be compared as text with the ISO date in {@code literalText}. */
   private void checkDateFormat(String value, String literalText, boolean isOrdered) {
-    if (!hasStringIds
-        && literalText.startsWith("-", "YYYY".length())
-        && ISO_DATE.matcher(literalText).lookingAt()
-        && !ISO_DATE.matcher(value).lookingAt()
-        && (OTHER_DATE.matcher(value).lookingAt() || (isOrdered && isNumber(value)))) {
+    if (hasDateLiteral
+        && !hasStringIds
+        && (isOrdered
+            ? DateFormats.hasOrderConflict(literalText, value)
+            : DateFormats.hasEqualityConflict(listedTexts, value))) {
       throw InvalidValueException.createAmbiguityError(
-          "the filter compares '%s' in column '%s' with the date %s; write the column's dates as YYYY-MM-DD"
+          "the filter compares '%s' in column '%s' with the date %s; write the dates of both as YYYY-MM-DD"
               .formatted(InputReading.truncateValue(value), columnName, literalText));
     }
   }

@@ -80,6 +80,12 @@ class DroppedRowsTest {
           c=2026-01-15T09:00 | 2026-01-15 09:00 | true
           c=2026-01-15     | 10.0.0.1          | false
           c=2026-01-15     | v2                | false
+          c>=2026-01-15    | infinity          | true
+          c=2026-01-15-crawl | marketing-2025  | false
+          c=2026-01-15,15/01/2026 | 15/01/2026 | true
+          c>=2026/01/15    | 2026/02/01        | true
+          c>=2026-01       | 2026-02-01        | true
+          c>='1.10.20'     | 1.11.20           | true
           c='true'         | TRUE              | false
           """)
   void evaluatesConditions(String filter, String value, boolean expected) {
@@ -96,13 +102,30 @@ class DroppedRowsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"15/01/2026", "2026/01/15 9:05", "2026-1-5", "15.01.26", "15-Jan-2026"})
+  @ValueSource(
+      strings = {
+        "15/01/2026",
+        "2026/01/15 9:05",
+        "2026-1-5",
+        "15.01.26",
+        "15-Jan-2026",
+        "31/Dec/2025:10:00:00 +0000",
+        "31DEC2025",
+        "31. 12. 2025"
+      })
   void refusesDateInAnotherFormat(String value) {
     for (String filter : List.of("c>=2026-01-15", "c!=2026-01-15")) {
       assertThatThrownBy(
               () -> readText("src,dst,c\n1,2," + value, "max_bad_rows=9 filter=" + filter, 99))
           .hasMessageContaining("YYYY-MM-DD");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"c<2026/01/15, 2026-02-01", "c=2026-1-15, 2026-01-15", "c>=01/15/2026, 12/31/2025"})
+  void refusesDateLiteralInAnotherFormat(String filter, String value) {
+    assertThatThrownBy(() -> readText("src,dst,c\n1,2," + value, "filter=" + filter, 99))
+        .hasMessageContaining("YYYY-MM-DD");
   }
 
   @ParameterizedTest

@@ -3,13 +3,11 @@ package org.lorvik.engine.coordinator;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.lorvik.engine.job.Failures;
@@ -36,6 +34,8 @@ final class AccessFailures {
   private static final long EVICTION_DELAY_MILLIS = 10_000;
   // Each further trial of an unrepaired worker costs a move and a recovery.
   static final long QUARANTINE_MILLIS = 300_000;
+  // An idle worker cannot show that its disk has space again.
+  private static final long JAR_FAILURE_EXPIRY_MILLIS = 30_000;
   // Exceeds every retry delay, so a longer interval means that the operation has succeeded.
   private static final long MAX_FAILURE_INTERVAL_MILLIS = 4000;
 
@@ -55,7 +55,7 @@ final class AccessFailures {
   private final Map<String, Long> lastFailureMillisByWorkerId = new HashMap<>();
   // The workers that could not plan the first stage, in the order of their last failures.
   private final SequencedSet<String> failedPlannerIds = new LinkedHashSet<>();
-  private final Set<String> idsWithoutJar = new HashSet<>();
+  private final Map<String, Long> jarFailureMillisById = new HashMap<>();
   private long firstPlanningFailureMillis;
   private boolean isProbing;
 
@@ -173,9 +173,13 @@ final class AccessFailures {
    * and an eviction costs no other job its partitions.
    */
   boolean recordJarFailure(WorkerInfo worker, ClusterState cluster) {
-    idsWithoutJar.add(worker.getId());
+    long nowMillis = context.getNowMillis();
+    jarFailureMillisById.put(worker.getId(), nowMillis);
+    jarFailureMillisById
+        .values()
+        .removeIf(millis -> nowMillis - millis > JAR_FAILURE_EXPIRY_MILLIS);
     return membership.getUsableWorkers().stream()
-            .anyMatch(other -> !idsWithoutJar.contains(other.getId()))
+            .anyMatch(other -> !jarFailureMillisById.containsKey(other.getId()))
         && cluster.getStartedJobs().stream()
             .filter(other -> !other.equals(job.getReplicated()))
             .allMatch(other -> other.getShardsOf(worker.getIncarnation()).isEmpty());

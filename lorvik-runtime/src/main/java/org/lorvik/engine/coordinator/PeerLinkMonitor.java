@@ -92,12 +92,23 @@ final class PeerLinkMonitor {
   private void countSilence(Link link, Fault fault) {
     boolean isSourceSilent = !membership.isResponding(link.source());
     if (isSourceSilent == membership.isResponding(link.target())
-        && ++fault.silenceCount >= MAX_SILENCE_COUNT) {
+        && ++fault.silenceCount >= MAX_SILENCE_COUNT
+        && !hasSteadyFault(isSourceSilent ? link.target() : link.source())) {
       faults.remove(link);
       membership
           .getLinkQuarantine()
           .excludeWorker(isSourceSilent ? link.source() : link.target(), describeFault(link));
     }
+  }
+
+  /** Such a worker may be the cause of all its failing links, which their probes will show. */
+  private boolean hasSteadyFault(long incarnation) {
+    return faults.entrySet().stream()
+        .anyMatch(
+            entry ->
+                entry.getKey().hasEndpoint(incarnation)
+                    && entry.getValue().silenceCount == 0
+                    && areEndpointsResponding(entry.getKey()));
   }
 
   /**
