@@ -33,6 +33,7 @@ final class ClusterState {
   private final Map<String, ReplicatedJob> jobs = new LinkedHashMap<>();
   private final List<ReplicatedJob> unfinishedJobs = new ArrayList<>();
   private @Nullable ReplicatedJob activeJob;
+  private @Nullable ReplicatedJob preemptedJob;
   private long lastJobNumber;
   private long lastEpoch;
   private boolean hasLeaderYielded;
@@ -63,6 +64,7 @@ final class ClusterState {
               + (unfinishedJobs.isEmpty() ? 0 : sumPartitionBytes(lostWorkers.values()));
     }
     activeJob = jobs.get(snapshot.getActiveJobId());
+    preemptedJob = jobs.get(snapshot.getPreemptedJobId());
     selectActiveJob();
   }
 
@@ -81,6 +83,7 @@ final class ClusterState {
         .setPeakPartitionBytes(peakPartitionBytes)
         .setPeakWorkerBytes(peakWorkerBytes)
         .setActiveJobId(activeJob == null ? "" : activeJob.getData().getId())
+        .setPreemptedJobId(preemptedJob == null ? "" : preemptedJob.getData().getId())
         .build();
   }
 
@@ -184,6 +187,11 @@ final class ClusterState {
   /** Returns the job that has the workers. Jobs run one at a time. */
   @Nullable ReplicatedJob getActiveJob() {
     return activeJob;
+  }
+
+  /** Returns the job that gets the workers back after the drains of the others. */
+  @Nullable ReplicatedJob getPreemptedJob() {
+    return preemptedJob;
   }
 
   long getLastJobNumber() {
@@ -312,6 +320,8 @@ final class ClusterState {
     }
     if (command.hasActivateJob()) {
       activeJob = job;
+      preemptedJob = jobs.get(command.getPreemptedJobId());
+      selectActiveJob();
       return;
     }
     if (command.hasStartEpoch()) {
@@ -344,6 +354,10 @@ final class ClusterState {
   private void selectActiveJob() {
     if (activeJob == null || activeJob.hasEnded()) {
       activeJob = unfinishedJobs.isEmpty() ? null : unfinishedJobs.getFirst();
+      preemptedJob = null;
+    } else if (preemptedJob != null
+        && (preemptedJob.hasEnded() || preemptedJob.equals(activeJob))) {
+      preemptedJob = null;
     }
   }
 }

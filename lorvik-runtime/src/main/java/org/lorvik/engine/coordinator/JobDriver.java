@@ -48,7 +48,6 @@ final class JobDriver {
   private long lastUnblockedMillis;
   private long nextClaimCheckMillis = Long.MIN_VALUE;
   private long drainDeadlineMillis;
-  private boolean isPreempted;
 
   JobDriver(
       ActiveJob job,
@@ -150,7 +149,7 @@ final class JobDriver {
             JobState.PAUSED,
             "waiting for "
                 + activeId
-                + (isPreempted
+                + (job.getReplicated().equals(cluster.getPreemptedJob())
                     ? " to move its partitions from a draining worker"
                     : ", which started while this job lacked workers, memory or storage"));
       } else if (!describeHeapShortage().isEmpty()) {
@@ -229,8 +228,7 @@ final class JobDriver {
         || (!job.isOutcomeProposed() && job.getData().getState().getState() == JobState.RUNNING);
   }
 
-  void yieldWorkers(boolean isPreempted) {
-    this.isPreempted = isPreempted;
+  void yieldWorkers() {
     if (stages != null && areTasksHung()) {
       stages.suspendAttempts();
     }

@@ -25,8 +25,6 @@ final class JobScheduler {
   private final JobDependencies dependencies;
   private final Map<Long, JobDriver> driversByNumber = new TreeMap<>();
   private boolean isActivationProposed;
-  // The job that gets the workers back after the drains of the others.
-  private @Nullable JobDriver preemptedDriver;
 
   JobScheduler(LeaderContext context, ClusterState cluster, Membership membership) {
     this.context = context;
@@ -81,27 +79,28 @@ final class JobScheduler {
             .filter(JobDriver::needsWorkersForDrain)
             .findFirst()
             .orElse(null);
-    JobDriver preempted = preemptedDriver;
+    ReplicatedJob preempted = cluster.getPreemptedJob();
     if (drainingDriver != null && activeDriver.isPreemptible()) {
-      preemptedDriver = preempted == null ? activeDriver : preempted;
-      activeDriver.yieldWorkers(/* isPreempted= */ preempted == null);
-      activateJob(drainingDriver.getJob().getReplicated());
-    } else if (activeDriver.equals(preempted)) {
-      preemptedDriver = null;
+      activeDriver.yieldWorkers();
+      activateJob(
+          drainingDriver.getJob().getReplicated(),
+          preempted == null ? activeDriver.getJob().getReplicated() : preempted);
     } else if (preempted != null
         && (activeDriver.isBlocked() || !activeDriver.getJob().isOutcomeProposed())) {
-      preemptedDriver = null;
-      activeDriver.yieldWorkers(/* isPreempted= */ false);
-      activateJob(preempted.getJob().getReplicated());
+      activeDriver.yieldWorkers();
+      activateJob(preempted, /* preemptedJob= */ null);
     } else if (activeDriver.getBlockedMillis() >= YIELD_DELAY_MILLIS) {
       yieldWorkers(activeDriver);
     }
   }
 
-  private void activateJob(ReplicatedJob job) {
+  private void activateJob(ReplicatedJob job, @Nullable ReplicatedJob preemptedJob) {
     isActivationProposed = true;
     context.proposeCommand(
-        Command.newBuilder().setJobId(job.getData().getId()).setActivateJob(true),
+        Command.newBuilder()
+            .setJobId(job.getData().getId())
+            .setActivateJob(true)
+            .setPreemptedJobId(preemptedJob == null ? "" : preemptedJob.getData().getId()),
         () -> isActivationProposed = false);
   }
 
@@ -115,8 +114,6 @@ final class JobScheduler {
             .getLiveWorkers()
             .forEach(worker -> membership.sendMessage(worker.getIncarnation(), message));
         driver.closeMaster();
-        // The end of the active job has activated the first one in the queue.
-        preemptedDriver = null;
         driversByNumber.remove(job.getData().getNumber());
       }
     }
@@ -135,8 +132,8 @@ final class JobScheduler {
               ? membership.getLiveCount() >= job.getMinWorkerCount()
               : !driver.isBlocked() && !driver.getJob().isOutcomeProposed();
       if (canRun && (index == 0 || independentIndexes.contains(index))) {
-        blockedDriver.yieldWorkers(/* isPreempted= */ false);
-        activateJob(job);
+        blockedDriver.yieldWorkers();
+        activateJob(job, /* preemptedJob= */ null);
         return;
       }
     }

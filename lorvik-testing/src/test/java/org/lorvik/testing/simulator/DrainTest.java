@@ -125,6 +125,38 @@ class DrainTest {
     assertThat(statuses.getFirst().getEventTotals().getLostWorkerCount()).isOne();
   }
 
+  @Test
+  void preemptedJobResumesAfterLeaderChange() {
+    List<JobStatus> statuses = new ArrayList<>();
+    Consumer<Cluster> changeLeader =
+        cluster -> {
+          cluster.log.electLeader();
+          cluster.queue.scheduleEvent(
+              8 * SECOND, () -> statuses.addAll(getLeader(cluster).listJobs()));
+        };
+    Consumer<Cluster> drain =
+        cluster -> {
+          cluster.addWorker();
+          cluster.addWorker();
+          var _ = getLeader(cluster).drainWorker(cluster.workers.get(1).getId());
+          runAfterEvent(cluster, "ACTIVATE_JOB", () -> changeLeader.accept(cluster));
+        };
+    Consumer<Cluster> script =
+        cluster -> {
+          cluster.workers.getFirst().killProcess();
+          runAfterEvent(
+              cluster,
+              "ACTIVATE_JOB",
+              () -> cluster.queue.scheduleEvent(3 * SECOND, () -> drain.accept(cluster)));
+        };
+    Scenario.JobPlan job = createJob(Workload.Program.PAGERANK, 5);
+    assertThat(runJobs(script, job.withMinWorkers(WORKER_COUNT), job))
+        .containsEntry("COMPLETED", 2);
+    assertThat(statuses)
+        .extracting(JobStatus::getState)
+        .containsExactly(JobState.PAUSED, JobState.RUNNING);
+  }
+
   @ParameterizedTest
   @CsvSource({"0, false", "0, true", "5, false", "5, true", "100, false", "100, true"})
   void drainMovesPartitionsOfPausedJob(int checkpointInterval, boolean isPausedByCrash) {
