@@ -1,6 +1,7 @@
 package org.lorvik.storage;
 
 import java.io.IOException;
+import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -81,8 +83,16 @@ final class PluginClassLoader extends URLClassLoader {
         : super.loadClass(name, resolve);
   }
 
+  /** A class from the AOT cache has the code source of the training run, even after a move. */
+  private static URL findStorageCode() throws IOException {
+    String name = Storage.class.getName().replace('.', '/') + ".class";
+    String resource = Objects.requireNonNull(Storage.class.getResource("/" + name)).toString();
+    String root = resource.substring(0, resource.length() - name.length());
+    return URI.create(root.replaceFirst("^jar:(.*)!/$", "$1")).toURL();
+  }
+
   private static List<URL> listClassPath() throws IOException {
-    URL storageCode = Storage.class.getProtectionDomain().getCodeSource().getLocation();
+    URL storageCode = findStorageCode();
     Path directory;
     try {
       Path defaultDirectory = Path.of(storageCode.toURI()).resolveSibling("plugins");
