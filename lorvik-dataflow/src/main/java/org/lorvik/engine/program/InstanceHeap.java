@@ -5,12 +5,13 @@ import java.lang.management.MemoryType;
 import java.lang.ref.Reference;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.DoubleBinaryOperator;
 import org.lorvik.engine.job.JobFailedException;
-import org.lorvik.engine.job.MemoryLimitException;
 import org.lorvik.engine.proto.ProgramHeap;
 import org.lorvik.engine.proto.ProgramSpec;
+import org.lorvik.engine.proto.WorkerInfo;
 
 /** Measures a program's instances in the master process, because a full heap ends a worker. */
 public final class InstanceHeap {
@@ -67,33 +68,45 @@ public final class InstanceHeap {
     return heap.getSharedBytes() + threadCount * heap.getInstanceBytes();
   }
 
-  /** Throws unless this process's heap suffices for {@code threadCount} instances. */
-  public static void checkCapacity(ProgramSpec spec, ProgramHeap heap, int threadCount) {
-    long requiredBytes = getRetainedBytes(heap, threadCount);
-    long availableBytes =
-        Math.min(
-            Runtime.getRuntime().maxMemory() / 100 * MAX_HEAP_PERCENT, measureUsableBytes(heap));
-    if (requiredBytes > availableBytes) {
-      throw new MemoryLimitException(
-          "not enough memory: %s retains %d bytes of heap per instance, so a worker with %d threads requires %d bytes, but %d bytes are available; use static fields for constants, lower --threads, or raise -Xmx in LORVIK_WORKER_JAVA_OPTIONS"
-              .formatted(
-                  ProgramClass.describeConstructor(spec),
-                  heap.getInstanceBytes(),
-                  threadCount,
-                  requiredBytes,
-                  availableBytes));
-    }
+  /** Returns the maximum size of each space of this process's heap. */
+  public static List<Long> listSpaceBytes() {
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP)
+        .map(pool -> pool.getUsage().getMax())
+        .filter(maxBytes -> maxBytes > 0)
+        .toList();
+  }
+
+  /** Returns whether the heap of {@code worker} suffices for one instance per thread. */
+  public static boolean fitsWorker(ProgramHeap heap, WorkerInfo worker) {
+    return worker.getHeapSpaceBytesCount() == 0
+        || getRetainedBytes(heap, worker.getThreadCount()) <= getAvailableBytes(heap, worker);
+  }
+
+  /** Describes why a program does not fit on {@code worker}. */
+  public static String describeShortage(ProgramSpec spec, ProgramHeap heap, WorkerInfo worker) {
+    return "%s retains %d bytes of heap per instance, so worker %s with %d threads requires %d bytes, but %d bytes are available; use static fields for constants, lower --threads, or raise -Xmx in LORVIK_WORKER_JAVA_OPTIONS"
+        .formatted(
+            ProgramClass.describeConstructor(spec),
+            heap.getInstanceBytes(),
+            worker.getId(),
+            worker.getThreadCount(),
+            getRetainedBytes(heap, worker.getThreadCount()),
+            getAvailableBytes(heap, worker));
+  }
+
+  private static long getAvailableBytes(ProgramHeap heap, WorkerInfo worker) {
+    return Math.min(worker.getHeapBytes() / 100 * MAX_HEAP_PERCENT, getUsableBytes(heap, worker));
   }
 
   /**
    * An instance or the shared data may be one array, which cannot span two spaces of a generational
    * heap.
    */
-  private static long measureUsableBytes(ProgramHeap heap) {
+  private static long getUsableBytes(ProgramHeap heap, WorkerInfo worker) {
     long[] spaceBytes =
-        ManagementFactory.getMemoryPoolMXBeans().stream()
-            .filter(pool -> pool.getType() == MemoryType.HEAP)
-            .mapToLong(pool -> pool.getUsage().getMax() / 100 * MAX_SPACE_PERCENT)
+        worker.getHeapSpaceBytesList().stream()
+            .mapToLong(maxBytes -> maxBytes / 100 * MAX_SPACE_PERCENT)
             .sorted()
             .toArray();
     long largestBytes = spaceBytes[spaceBytes.length - 1];

@@ -34,6 +34,11 @@ final class JobContext implements AutoCloseable {
   private static final int MAX_READ_BATCH_LENGTH = 12;
   private static final int EXTRA_INSTANCE_HEAP_DIVISOR = 16;
 
+  @FunctionalInterface
+  interface Loop {
+    void runLoop(int count, ParallelExecutor.LoopBody body);
+  }
+
   final Storage storage;
   final BufferPool pool;
   final ParallelExecutor executor;
@@ -67,8 +72,6 @@ final class JobContext implements AutoCloseable {
             .orElseThrow();
     this.keepsLog = CheckpointIntervals.keepsLog(configuration.getRun());
     this.run = configuration.getRun();
-    InstanceHeap.checkCapacity(
-        run.getProgram(), configuration.getProgramHeap(), executor.getThreadCount());
     this.graph =
         StoredGraph.open(storage, resources.sections(), configuration.getGraphDescriptor());
     ProgramSpec spec = configuration.getRun().getProgram();
@@ -108,9 +111,12 @@ final class JobContext implements AutoCloseable {
     runLoop(executor, count, hasJobEnded, body);
   }
 
-  /** Runs a loop that mostly waits for {@code location}. It must ignore its thread index. */
-  void runStorageLoop(String location, int count, ParallelExecutor.LoopBody body) {
-    runOnNewThreads(storage.getRequestConcurrency(location), count, hasJobEnded, body);
+  /**
+   * Returns a loop that mostly waits for {@code location}, and does not retain this context. Its
+   * body must ignore the thread index.
+   */
+  Loop createStorageLoop(String location) {
+    return createLoopOnNewThreads(storage.getRequestConcurrency(location), hasJobEnded);
   }
 
   /** Like {@link #runReadLoop} over partitions, whose adjacent sections then share requests. */
@@ -131,13 +137,11 @@ final class JobContext implements AutoCloseable {
                 partition -> body.runIteration(threadIndex, partition - firstPartition)));
   }
 
-  /** Like {@link #runStorageLoop} for the graph and checkpoints, and beside any other loop. */
+  /** Like {@link #createStorageLoop} for the graph and checkpoints, and beside any other loop. */
   void runReadLoop(int count, BooleanSupplier isLoadCancelled, ParallelExecutor.LoopBody body) {
-    runOnNewThreads(
-        readConcurrency,
-        count,
-        () -> hasJobEnded.getAsBoolean() || isLoadCancelled.getAsBoolean(),
-        body);
+    createLoopOnNewThreads(
+            readConcurrency, () -> hasJobEnded.getAsBoolean() || isLoadCancelled.getAsBoolean())
+        .runLoop(count, body);
   }
 
   private ProgramClass.Instance createInstance(Configure configuration) {
@@ -146,12 +150,13 @@ final class JobContext implements AutoCloseable {
     return instance;
   }
 
-  private void runOnNewThreads(
-      int concurrency, int count, BooleanSupplier shouldStop, ParallelExecutor.LoopBody body) {
+  private Loop createLoopOnNewThreads(int concurrency, BooleanSupplier shouldStop) {
     int threadCount = Math.max(concurrency, executor.getThreadCount());
-    try (ParallelExecutor threads = ParallelExecutor.create(threadCount)) {
-      runLoop(threads, count, shouldStop, body);
-    }
+    return (count, body) -> {
+      try (ParallelExecutor threads = ParallelExecutor.create(threadCount)) {
+        runLoop(threads, count, shouldStop, body);
+      }
+    };
   }
 
   private static void runLoop(

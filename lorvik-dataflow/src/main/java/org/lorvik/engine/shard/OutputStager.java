@@ -16,6 +16,7 @@ import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.graph.OutputFiles;
 import org.lorvik.engine.job.InterruptibleThreads;
+import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -25,10 +26,13 @@ import org.lorvik.engine.proto.WriteOutput;
 
 /**
  * Collects the rows of a worker's share of the {@link OutputFiles}, and writes each complete file.
- * It holds copies, so the shards may change while it writes. Thread-safe.
+ * It holds copies, so the shards may change while it writes. It does not retain the {@link
+ * JobContext}, whose program instances would outlive the job during a hung write. Thread-safe.
  */
 public final class OutputStager implements AutoCloseable {
-  private final JobContext context;
+  private final BufferPool pool;
+  private final int columnCount;
+  private final JobContext.Loop storageLoop;
   private final WriteOutput command;
   private final OutputFiles files;
   private final OutputWriter writer;
@@ -40,14 +44,17 @@ public final class OutputStager implements AutoCloseable {
   private boolean isClosed;
 
   OutputStager(JobContext context, WriteOutput command) {
-    this.context = context;
     this.command = command;
+    pool = context.pool;
+    columnCount = context.schema.getColumns().getOutputColumns().size();
+    storageLoop = context.createStorageLoop(command.getDirectory());
     files = new OutputFiles(context.graph.getIdMap());
     writer = new OutputWriter(context, command.getDirectory(), files.getFileCount());
   }
 
   /** Keeps the rows of its own files, and sends the others to {@code sink}. */
   void distributeRows(
+      JobContext context,
       List<Partition> partitions,
       List<ShardAssignment> shards,
       Set<Integer> ownShardIds,
@@ -73,12 +80,7 @@ public final class OutputStager implements AutoCloseable {
     OutputRows rows =
         incompleteFiles.computeIfAbsent(
             OutputRows.getFile(payload),
-            file ->
-                new OutputRows(
-                    file,
-                    files.getRowCount(file),
-                    context.schema.getColumns().getOutputColumns().size(),
-                    context.pool));
+            file -> new OutputRows(file, files.getRowCount(file), columnCount, pool));
     rows.addPayload(payload);
     if (rows.isComplete()) {
       incompleteFiles.remove(rows.file);
@@ -94,8 +96,7 @@ public final class OutputStager implements AutoCloseable {
 
   /** Writes files until none is complete. A file whose write fails waits for the next call. */
   public void writeCompleteFiles(Consumer<StagedFile> onStaged) {
-    context.runStorageLoop(
-        command.getDirectory(),
+    storageLoop.runLoop(
         countCompleteFiles(),
         (_, _) -> {
           for (OutputRows rows = startWrite(); rows != null; rows = startWrite()) {

@@ -5,6 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.graph.StringDictionary;
 import org.lorvik.engine.program.ProgramColumns;
 import org.lorvik.engine.proto.OutputManifest;
@@ -14,6 +15,7 @@ import org.lorvik.engine.proto.TopValue;
 import org.lorvik.formats.output.OutputFormat;
 import org.lorvik.formats.output.ResultColumn;
 import org.lorvik.formats.output.ResultWriter;
+import org.lorvik.storage.Storage;
 import org.lorvik.storage.StorageOutput;
 import org.lorvik.storage.VerifiedOutput;
 
@@ -24,15 +26,19 @@ final class OutputWriter {
   /** Bounds the size of the replicated job status. */
   private static final int MAX_TOP_TEXT_LENGTH = 500;
 
-  private final JobContext context;
+  private final Storage storage;
+  private final StoredGraph graph;
+  private final boolean isOutputDouble;
   private final OutputFormat format;
   private final List<ProgramColumns.Column> columns;
   private final String directory;
   private final int digitCount;
 
   OutputWriter(JobContext context, String directory, int fileCount) {
-    this.context = context;
     this.directory = directory;
+    storage = context.storage;
+    graph = context.graph;
+    isOutputDouble = context.schema.isOutputDouble();
     columns = context.schema.getColumns().getOutputColumns();
     format = OutputFormat.parseName(context.run.getOutputFormat());
     digitCount = Math.max(MIN_DIGIT_COUNT, Integer.toString(fileCount).length());
@@ -47,7 +53,7 @@ final class OutputWriter {
       results.add(createValueColumn(column, rows.getValues(column)));
     }
     String name = getFileName(rows.file);
-    try (StorageOutput output = new VerifiedOutput(context.storage, directory + "/" + name)) {
+    try (StorageOutput output = new VerifiedOutput(storage, directory + "/" + name)) {
       ResultWriter.writeRows(output, names, results, format);
       output.commit();
     }
@@ -65,11 +71,11 @@ final class OutputWriter {
         OutputManifest.newBuilder()
             .addDirectories(
                 StagedDirectory.newBuilder().setLocation(directory).addAllFileNames(names))
-            .putAllSummary(context.graph.getProperties().getInputSummaryMap())
-            .putSummary("id_type", context.graph.getIdType().getName())
-            .putSummary("vertex_order", context.graph.getVertexOrderName());
+            .putAllSummary(graph.getProperties().getInputSummaryMap())
+            .putSummary("id_type", graph.getIdType().getName())
+            .putSummary("vertex_order", graph.getVertexOrderName());
     for (TopValue row : topValues) {
-      long bits = TopCollector.convertSortKey(row.getSortKey(), context.schema.isOutputDouble());
+      long bits = TopCollector.convertSortKey(row.getSortKey(), isOutputDouble);
       manifest.addTopValues(
           row.toBuilder()
               .setId(truncateText(createIdColumn(List.of()).formatValue(row.getVertexId())))
@@ -84,10 +90,10 @@ final class OutputWriter {
   }
 
   private ResultColumn createIdColumn(List<MemorySegment> ids) {
-    if (context.graph.getProperties().getUnsignedIds()) {
+    if (graph.getProperties().getUnsignedIds()) {
       return new ResultColumn.UnsignedLongs(ids);
     }
-    StringDictionary dictionary = context.graph.getDictionary();
+    StringDictionary dictionary = graph.getDictionary();
     return dictionary == null
         ? new ResultColumn.Longs(ids)
         : new ResultColumn.Strings(ids, dictionary, dictionary.getMaxStringBytes());

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -43,6 +44,7 @@ public final class ShardSet implements AutoCloseable {
   private volatile Set<Integer> loadedShardIds = Set.of();
   private @Nullable StateSource peerStates;
   private @Nullable IdRangeCache idRanges;
+  private boolean isClosed;
 
   public ShardSet(ShardResources resources) {
     this.resources = resources;
@@ -261,7 +263,8 @@ public final class ShardSet implements AutoCloseable {
         (target, payload) -> numberingSink.sendPayload(sourceShard, target, 0, payload));
     OutputStager stager = new OutputStager(Objects.requireNonNull(context), command);
     try {
-      stager.distributeRows(partitions, allShards, shards.keySet(), numberingSink);
+      stager.distributeRows(
+          Objects.requireNonNull(context), partitions, allShards, shards.keySet(), numberingSink);
       return stager;
     } catch (RuntimeException exception) {
       stager.close();
@@ -279,12 +282,17 @@ public final class ShardSet implements AutoCloseable {
     }
   }
 
+  /** Also drops every reference to the program, since a hung write's callback retains this set. */
   @Override
   public void close() {
+    isClosed = true;
     dropShards();
     if (context != null) {
       context.close();
     }
+    context = null;
+    idRanges = null;
+    backgroundLoads = Map.of();
   }
 
   private List<Partition> listPartitions() {
@@ -295,6 +303,9 @@ public final class ShardSet implements AutoCloseable {
   }
 
   private JobContext openContext(Configure configuration) throws IOException {
+    if (isClosed) {
+      throw new CancellationException();
+    }
     if (context == null) {
       context = new JobContext(configuration, resources);
     }

@@ -25,6 +25,7 @@ import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.ProgramHeap;
 import org.lorvik.engine.proto.ProgramSpec;
 import org.lorvik.engine.proto.SuperstepRecord;
+import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.storage.InMemoryStorage;
 import org.lorvik.storage.Storage;
 
@@ -133,9 +134,14 @@ final class ChildProcessMasterTest {
     ProgramSpec spec = ProgramSpec.newBuilder().setClassName("Large").build();
     ProgramHeap heap =
         ProgramHeap.newBuilder().setInstanceBytes(Runtime.getRuntime().maxMemory() / 8).build();
-    InstanceHeap.checkCapacity(spec, heap, 6);
-    assertThatThrownBy(() -> InstanceHeap.checkCapacity(spec, heap, 8))
-        .hasMessageContainingAll("the constructor of Large", "8 threads");
+    WorkerInfo.Builder worker =
+        WorkerInfo.newBuilder()
+            .setHeapBytes(Runtime.getRuntime().maxMemory())
+            .addAllHeapSpaceBytes(InstanceHeap.listSpaceBytes());
+    assertThat(InstanceHeap.fitsWorker(heap, worker.setThreadCount(6).build())).isTrue();
+    assertThat(InstanceHeap.fitsWorker(heap, worker.setThreadCount(8).build())).isFalse();
+    assertThat(InstanceHeap.describeShortage(spec, heap, worker.build()))
+        .contains("the constructor of Large", "8 threads");
   }
 
   @Test

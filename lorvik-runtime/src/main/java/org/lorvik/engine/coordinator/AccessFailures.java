@@ -99,14 +99,19 @@ final class AccessFailures {
         .toList();
   }
 
+  /** Returns {@code workers} without one whose task had an unexpected exception. */
+  List<WorkerInfo> omitSuspect(List<WorkerInfo> workers) {
+    return unexpectedFailures.omitSuspect(workers);
+  }
+
   /**
    * Runs {@code onConfirmed} if {@code failure} is the job's own, if another process has it too, or
    * if no worker can start the job. Otherwise runs {@code onRefuted} with the reason for a pause,
-   * or with "" once {@code worker} is evicted, and the caller repeats the work.
+   * or with "" once {@code worker} is evicted or excluded, and the caller repeats the work.
    */
   void confirmFailure(
       WorkerInfo worker, Failure failure, Runnable onConfirmed, Consumer<String> onRefuted) {
-    if (failure.getIsUnexpected() && unexpectedFailures.evictSuspect(worker, failure)) {
+    if (failure.getIsUnexpected() && unexpectedFailures.excludeSuspect(worker, failure)) {
       onRefuted.accept("");
       return;
     }

@@ -102,9 +102,14 @@ final class JobMemory {
       return "";
     }
     for (WorkerInfo worker : membership.getLiveWorkers()) {
+      // A worker never gets a program that does not fit its heap.
+      if (otherHeaps.stream().noneMatch(heap -> InstanceHeap.fitsWorker(heap, worker))) {
+        continue;
+      }
       int threadCount = worker.getThreadCount();
       long requiredBytes =
           Stream.concat(Stream.of(ownHeap), otherHeaps.stream())
+              .filter(heap -> InstanceHeap.fitsWorker(heap, worker))
               .mapToLong(heap -> InstanceHeap.getRetainedBytes(heap, threadCount))
               .sum();
       long limitBytes = worker.getHeapBytes() / CONCURRENT_PROGRAMS_HEAP_DIVISOR;

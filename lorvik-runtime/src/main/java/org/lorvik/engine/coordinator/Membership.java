@@ -131,6 +131,10 @@ final class Membership {
     return members.size();
   }
 
+  boolean ownsHealthyShards(long incarnation) {
+    return cluster.ownsHealthyShards(incarnation);
+  }
+
   boolean isLive(long incarnation) {
     return members.containsKey(incarnation);
   }

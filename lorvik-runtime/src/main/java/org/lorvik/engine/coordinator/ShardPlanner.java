@@ -20,6 +20,8 @@ import org.lorvik.engine.placement.Placement;
 import org.lorvik.engine.placement.RecoveryModel;
 import org.lorvik.engine.placement.RecoveryPlanner;
 import org.lorvik.engine.placement.WorkerCapacity;
+import org.lorvik.engine.program.InstanceHeap;
+import org.lorvik.engine.proto.ProgramHeap;
 import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -50,6 +52,7 @@ final class ShardPlanner {
   private final CheckpointTrigger storageTrigger;
   private final PartitionSizes sizes;
   private final List<WorkerInfo> workers;
+  private final List<WorkerInfo> workersLackingHeap = new ArrayList<>();
   private final List<WorkerCapacity> capacities = new ArrayList<>();
   private final Map<Long, Integer> workerIndexes = new HashMap<>();
 
@@ -75,9 +78,12 @@ final class ShardPlanner {
     for (WorkerInfo worker : workers) {
       int index = capacities.size();
       workerIndexes.put(worker.getIncarnation(), index);
-      capacities.add(
-          new WorkerCapacity(
-              speeds[index], memory.getMemoryLimit(worker), usableWorkers.contains(worker)));
+      boolean acceptsWork = usableWorkers.contains(worker);
+      if (acceptsWork && !InstanceHeap.fitsWorker(getProgramHeap(), worker)) {
+        workersLackingHeap.add(worker);
+        acceptsWork = false;
+      }
+      capacities.add(new WorkerCapacity(speeds[index], memory.getMemoryLimit(worker), acceptsWork));
     }
   }
 
@@ -262,10 +268,23 @@ final class ShardPlanner {
     return new RecoveryModel(redoCount, laterCount, loadFactor, TRANSFER_MILLIS);
   }
 
+  private ProgramHeap getProgramHeap() {
+    return job.getData().getGraph().getProgramHeap();
+  }
+
   private String describeFailure(List<Placement> unplaced, List<Placement> kept) {
-    if (capacities.stream().noneMatch(WorkerCapacity::acceptsWork)) {
-      return "every live worker is draining";
+    boolean hasCandidate = capacities.stream().anyMatch(WorkerCapacity::acceptsWork);
+    if (workersLackingHeap.isEmpty()) {
+      return hasCandidate
+          ? describeMemoryShortage(unplaced, kept)
+          : "every live worker is draining";
     }
+    return (hasCandidate ? describeMemoryShortage(unplaced, kept) + "; " : "not enough memory: ")
+        + InstanceHeap.describeShortage(
+            job.getRun().getProgram(), getProgramHeap(), workersLackingHeap.getFirst());
+  }
+
+  private String describeMemoryShortage(List<Placement> unplaced, List<Placement> kept) {
     List<String> fullWorkerIds =
         workers.stream().filter(memory::hasLoweredMemoryLimit).map(WorkerInfo::getId).toList();
     if (!fullWorkerIds.isEmpty()) {

@@ -420,7 +420,7 @@ final class StageDriver {
   }
 
   private void startAttempts() {
-    List<WorkerInfo> workers = taskMemory.listEligibleWorkers();
+    List<WorkerInfo> workers = accessFailures.omitSuspect(taskMemory.listEligibleWorkers());
     if (workers.isEmpty() || waitingTasks.isEmpty()) {
       return;
     }
@@ -495,7 +495,8 @@ final class StageDriver {
     }
     slowTaskCheckMillis = nowMillis;
     Map<Long, Integer> runningCounts = attempts.countByIncarnation();
-    List<WorkerInfo> idleWorkers = new ArrayList<>(taskMemory.listEligibleWorkers());
+    List<WorkerInfo> idleWorkers =
+        new ArrayList<>(accessFailures.omitSuspect(taskMemory.listEligibleWorkers()));
     idleWorkers.removeIf(worker -> runningCounts.containsKey(worker.getIncarnation()));
     for (Attempt attempt : attempts.streamActive().toList()) {
       int taskIndex = attempt.task().getTaskIndex();

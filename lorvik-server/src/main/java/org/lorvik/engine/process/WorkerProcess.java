@@ -12,6 +12,7 @@ import org.lorvik.engine.log.FileLogDisk;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.preparation.GraphPreparation;
+import org.lorvik.engine.program.InstanceHeap;
 import org.lorvik.engine.program.ProgramClass;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.protocol.IoMonitor;
@@ -135,6 +136,7 @@ public final class WorkerProcess implements AutoCloseable {
             .setDataDirectory(directory.toString())
             .setThreadCount(threadCount)
             .setHeapBytes(Runtime.getRuntime().maxMemory())
+            .addAllHeapSpaceBytes(InstanceHeap.listSpaceBytes())
             .setCoreCount(Runtime.getRuntime().availableProcessors())
             .setMemoryBytes(options.memoryBytes())
             .build();

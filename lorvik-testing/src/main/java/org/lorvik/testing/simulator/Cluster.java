@@ -61,6 +61,9 @@ final class Cluster {
   /** The memory for partitions of the workers that start from now on. */
   long workerMemoryBytes;
 
+  /** The heap of the workers that start from now on. */
+  long workerHeapBytes = WorkerNode.HEAP_BYTES;
+
   /** The heap that every program is measured to retain on a worker. */
   long programHeapBytes;
 

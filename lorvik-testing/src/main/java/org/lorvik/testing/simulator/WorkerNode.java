@@ -12,6 +12,7 @@ import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.program.ProgramClass;
+import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.RunTask;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -38,6 +39,7 @@ final class WorkerNode implements WorkerNetwork {
   final SimulatedShuffleDisk shuffleDisk;
   final BufferPool pool = new BufferPool();
   private final Cluster cluster;
+  private final long heapBytes;
   final Worker worker;
   private final ReceivedBlocks receivedBlocks = new ReceivedBlocks();
   private @Nullable ControlConnection connection;
@@ -61,6 +63,7 @@ final class WorkerNode implements WorkerNetwork {
   WorkerNode(Cluster cluster, int host) {
     this.cluster = cluster;
     this.host = host;
+    this.heapBytes = cluster.workerHeapBytes;
     this.shuffleDisk = new SimulatedShuffleDisk(cluster, host);
     this.process = new SimulatedProcess(cluster.queue, cluster.scenario.maxWorkDuration());
     WorkerInfo info =
@@ -72,7 +75,8 @@ final class WorkerNode implements WorkerNetwork {
             .setStartTicks(cluster.queue.getTime())
             .setCoreCount(Short.MAX_VALUE)
             .setThreadCount(1 + cluster.queue.random.nextInt(2))
-            .setHeapBytes(HEAP_BYTES)
+            .setHeapBytes(heapBytes)
+            .addHeapSpaceBytes(heapBytes)
             .setMemoryBytes(MemoryReserve.getRequiredBytes(cluster.workerMemoryBytes, 1))
             .build();
     this.worker =
@@ -108,6 +112,11 @@ final class WorkerNode implements WorkerNetwork {
     if (message.hasConfigure() && message.getTerm() == term) {
       process.epoch = Math.max(process.epoch, message.getEpoch());
     }
+    Configure configuration = message.hasPreload() ? message.getPreload() : message.getConfigure();
+    checkThat(
+        configuration.getProgramHeap().getSharedBytes() < heapBytes,
+        Invariant.EXPECTED_OUTCOME,
+        () -> getId() + " got a program that fills its heap");
     if (message.hasWelcome()) {
       cluster.countEvent("welcome of " + getId());
     }
