@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -162,6 +163,47 @@ class PausedJobTest {
                 }));
 
     assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2).containsEntry("recovery", 1);
+  }
+
+  @Test
+  void programAboveEveryHeapWaitsForLargerWorkerWithoutEviction() {
+    Cluster cluster =
+        runJobs(
+            LARGE_JOB.withMinWorkers(3),
+            SMALL_JOB,
+            KILL_WORKER,
+            new Step(_ -> true, each -> each.programHeapBytes = WorkerNode.HEAP_BYTES),
+            new Step(
+                each -> getStatus(each, 1).getReason().contains("of heap per instance"),
+                each -> {
+                  each.log.electLeader();
+                  each.workerHeapBytes *= 2;
+                  each.addWorker();
+                }));
+
+    assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2).containsEntry("recovery", 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, COMPLETED", "1000, FAILED"})
+  void unexpectedTaskFailureEvictsNoOwnerOfPausedJob(int failureCount, JobState expectedState) {
+    AtomicInteger taskCount = new AtomicInteger();
+    Consumer<String> failTask =
+        _ -> {
+          if (taskCount.incrementAndGet() <= failureCount) {
+            throw new IllegalStateException("injected");
+          }
+        };
+    Cluster cluster =
+        runJobs(
+            each -> each.expectedFailureReason = "injected",
+            LARGE_JOB.withMinWorkers(3),
+            SMALL_JOB,
+            KILL_WORKER,
+            new Step(_ -> true, each -> each.taskListener = failTask),
+            new Step(each -> getStatus(each, 1).getState() == expectedState, Cluster::addWorker));
+
+    assertThat(cluster.eventCounts).containsEntry("recovery", 1);
   }
 
   @ParameterizedTest
