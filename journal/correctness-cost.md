@@ -29,4 +29,17 @@ The same jobs and hardware. The last two rows are `scripts/measure-local-cluster
 
 The ratio of the medians of the whole runs is 1.03 in wall time and 1.02 in CPU time, within the range of 594b93c. Storage was a local disk, so the second write of a checkpoint and a recovery's wait for storage cost less than on S3 or HDFS.
 
+## With the later fixes of imports, hangs and drains
+
+The same jobs and hardware. The host was busy in the first two pairs of runs, so only the third is a fair comparison; its ratio is 1.03. All outputs had the same bytes.
+
+| Job | 594b93c | 67eccee |
+|---|---|---|
+| `pagerank`, in seconds | 23.8, 19.3, 10.4 | 20.6, 21.6, 11.0 |
+| `cdlp` | 16.4, 17.2, 9.2 | 20.6, 19.1, 9.5 |
+| `sssp` | 13.0, 11.9, 7.3 | 15.9, 8.4, 7.4 |
+| `pagerank` on URLs | 13.0, 13.1, 7.0 | 14.7, 9.5, 7.0 |
+| One zstd file with 30 million edges | 13.7, 12.4, 7.9 | 13.8, 9.9, 8.3 |
+| A crash's stall, reload and redo, in ms | 412, 339, 282 | 486, 350, 329 |
+
 Not measured: a join without the warm-up, Parquet input, and outputs on S3 or HDFS, where the check downloads each file.
