@@ -8,6 +8,7 @@ import os
 
 import pyarrow
 import pyarrow.parquet
+
 from fault_cluster import Cluster, require_condition, run_script
 
 
