@@ -8,7 +8,7 @@ A model listed them by searching the main sources for waits, unbounded loops and
 | Wait | What ends it |
 |---|---|
 | A `file:` call (`FileStorage`, `AtomicOutput`, `LocatedInputStream`) | It becomes overdue |
-| A connector's status, open, read, write and commit | The same, with a longer timeout |
+| A connector's status, listing, open, read, write and commit | The same, with a longer timeout |
 | An S3 request | 3 s to connect, the socket timeout, and 20 s without progress of a write |
 | An HDFS call | The client's timeouts |
 | `ThrottlingRetrier` | 15 s without a success |
@@ -41,7 +41,7 @@ A model listed them by searching the main sources for waits, unbounded loops and
 |---|---|
 | A silent worker | Its heartbeat timeout, at most 8 times that for a busy process |
 | The claim of an output | `PAUSED` after 10 s. 5 conflicts or 5 refusals fail the job |
-| Any call for a job's input, jar, directory or output | Overdue: [`PAUSED`](bug-hung-output-blocks-queue.md), and the job can be cancelled. For the output, it also yields its workers |
+| Any call for a job's input, jar, directory or output | Overdue: [`PAUSED`](bug-hung-output-blocks-queue.md), and the job can be cancelled. For the output, it also yields its workers. If a worker's call succeeds, [a leader change](bug-hung-leader-mount.md) |
 | `runWithRetries` (program, manifests, archived records, publication, the cluster's nonce) | `PAUSED` with the error until storage returns or the job is [cancelled](bug-publication-not-cancellable.md). 3 attempts for damage |
 | A task's retries | As a worker's. An input that has never worked fails the job after 30 s |
 | The master process | The call's limit plus 50 s. Repeated exits fail the job |
@@ -65,7 +65,5 @@ A model listed them by searching the main sources for waits, unbounded loops and
 
 ## Visible, but not ended
 
-- A connector's listing, move or deletion has no timeout, since its duration depends on the data. The job gets the general reason, and can be cancelled (`coordinators/hung_connector_listing_hangs_job`).
-- A leader whose mount alone hangs is not replaced. Its job is `PAUSED` until an operator stops that coordinator (`coordinators/hung_leader_mount_pauses_job`).
-- If a cancelled job's superstep is blocked in a graph's read on every worker, the next job is `PAUSED` with that call.
+- If a checkpoint's file hangs for every worker, the job is `PAUSED` with that call, although the replica may be readable.
 - A job that waits for its input's or graph's storage keeps the workers until it is cancelled.

@@ -47,6 +47,14 @@ def upload_program(cluster):
     return {"class_name": "Halting", "parameters": {}, "jar_location": answer["location"]}
 
 
+def mount_disks(cluster):
+    data_directories = [cluster.get_data_directory(worker_id) for worker_id in ("w0", "w1")]
+    for path in data_directories:
+        path.mkdir(parents=True)
+        run_command("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "tmpfs", path)
+    return data_directories
+
+
 def fill_disk(directory):
     """Leaves space for half of the jar, and returns the file that takes the rest."""
     disk = os.statvfs(directory)
@@ -56,10 +64,7 @@ def fill_disk(directory):
 
 def check_full_disks(directory):
     with Cluster(directory, worker_count=3) as cluster:
-        data_directories = [cluster.get_data_directory(worker_id) for worker_id in ("w0", "w1")]
-        for path in data_directories:
-            path.mkdir(parents=True)
-            run_command("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "tmpfs", path)
+        data_directories = mount_disks(cluster)
         cluster.start_cluster()
         program, edges = upload_program(cluster), write_edges(directory / "edges.txt")
         options = {"min_workers": 3, "min_superstep_ms": 100, "checkpoint_interval": 1000}
@@ -90,5 +95,22 @@ def check_full_disks(directory):
             )
 
 
+def check_queue(directory):
+    """A job without a jar must overtake the job whose jar no worker can copy."""
+    with Cluster(directory) as cluster:
+        data_directories = mount_disks(cluster)
+        cluster.start_cluster()
+        program, edges = upload_program(cluster), write_edges(directory / "edges.txt")
+        fillers = [fill_disk(path) for path in data_directories]
+        jar_id = cluster.submit_job(create_run_spec(edges, directory / "values", program=program))
+        next_id = cluster.submit_job(create_run_spec(edges, directory / "ranks"))
+        if (job := cluster.wait_for_job(next_id, timeout_seconds=120))["state"] != "COMPLETED":
+            return f"the next job is {job['state']} behind {describe_job(cluster.get_job(jar_id))}"
+        for filler in fillers:
+            filler.unlink()
+        if (job := cluster.wait_for_job(jar_id, timeout_seconds=120))["state"] != "COMPLETED":
+            return f"with free space, the job with the jar is {describe_job(job)}"
+
+
 enter_namespaces()
-run_cases(check_full_disks)
+run_cases(check_full_disks, check_queue)

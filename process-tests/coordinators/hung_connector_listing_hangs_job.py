@@ -3,11 +3,10 @@
 The input is a directory that is read as viewfs:. With --control, it is read as file:, with the same fault. Needs cc.
 """
 
-import os
 import time
 
 from disk_faults import DiskFaults
-from process_cluster import IS_CONTROL, Cluster, create_run_spec, describe_job, run_cases, write_edges
+from process_cluster import IS_CONTROL, Cluster, configure_viewfs, create_run_spec, describe_job, run_cases, write_edges
 
 HANG_MS = 900_000
 # A connector's call is overdue after 60 s, and the eviction follows 15 s later.
@@ -18,12 +17,7 @@ def check_completion(directory):
     input_directory = directory / "nfs"
     input_directory.mkdir()
     write_edges(input_directory / "edges.txt")
-    (directory / "conf").mkdir()
-    (directory / "conf/core-site.xml").write_text(
-        f'<configuration><property name="fs.viewfs.mounttable.test.linkFallback" value="file://{directory}"/>'
-        "</configuration>"
-    )
-    os.environ["HADOOP_CONF_DIR"] = str(directory / "conf")
+    configure_viewfs(directory)
     spec = create_run_spec(input_directory, directory / "output")
     if not IS_CONTROL:
         spec["run"]["input"]["location"] = "viewfs://test/nfs"

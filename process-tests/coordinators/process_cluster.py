@@ -92,6 +92,16 @@ def write_edges(path, vertex_count=2000, edge_count=10000, seed=1):
     return path
 
 
+def configure_viewfs(directory):
+    """Makes viewfs://test/ a name of directory for the processes that start from now on."""
+    (directory / "conf").mkdir()
+    (directory / "conf/core-site.xml").write_text(
+        f'<configuration><property name="fs.viewfs.mounttable.test.linkFallback" value="file://{directory}"/>'
+        "</configuration>"
+    )
+    os.environ["HADOOP_CONF_DIR"] = str(directory / "conf")
+
+
 def read_output(output_directory):
     return b"".join(path.read_bytes() for path in sorted(Path(output_directory).glob("part-*")))
 

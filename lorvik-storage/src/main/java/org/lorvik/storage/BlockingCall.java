@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
  * An I/O call that has not returned. Its duration must depend only on its byte count, so a loop
- * over files or directory entries starts one call for each.
+ * over files or directory entries starts one call for each. A remote listing is the exception,
+ * since a connector may return all entries at once.
  *
  * <p>The clients of S3 and HDFS have their own timeouts, which observe the progress within a call.
  * Their calls are listed only as {@link NetworkFailures}.
@@ -18,6 +20,7 @@ public final class BlockingCall implements AutoCloseable {
   private static final Set<BlockingCall> pendingCalls = ConcurrentHashMap.newKeySet();
   private static final NetworkFailures networkFailures =
       new NetworkFailures(() -> System.nanoTime() / 1_000_000);
+  private static final ScopedValue<Boolean> IS_UNLISTED = ScopedValue.newInstance();
 
   private final Operation operation;
   private final String location;
@@ -29,6 +32,7 @@ public final class BlockingCall implements AutoCloseable {
   /** What a call does. */
   public enum Operation {
     READ,
+    LIST,
     WRITE,
     SYNC,
     DELETE
@@ -51,8 +55,15 @@ public final class BlockingCall implements AutoCloseable {
     return registerCall(new BlockingCall(Operation.READ, location, offset, byteCount));
   }
 
+  /** Runs {@code work}, whose calls on this thread {@link #listPendingCalls} omits. */
+  public static <T> T runUnlistedCalls(Callable<T> work) throws Exception {
+    return ScopedValue.where(IS_UNLISTED, true).call(work::call);
+  }
+
   private static BlockingCall registerCall(BlockingCall call) {
-    pendingCalls.add(call);
+    if (!IS_UNLISTED.isBound()) {
+      pendingCalls.add(call);
+    }
     return call;
   }
 

@@ -1,6 +1,7 @@
 package org.lorvik.storage;
 
 import static org.lorvik.storage.BlockingCall.Operation.DELETE;
+import static org.lorvik.storage.BlockingCall.Operation.LIST;
 import static org.lorvik.storage.BlockingCall.Operation.READ;
 import static org.lorvik.storage.BlockingCall.Operation.SYNC;
 import static org.lorvik.storage.BlockingCall.Operation.WRITE;
@@ -293,12 +294,12 @@ public final class FileStorage implements Storage {
   private static List<String> listNames(Path directory) throws IOException {
     List<String> names = new ArrayList<>();
     String location = PREFIX + directory;
-    BlockingCall call = BlockingCall.startCall(READ, location, 0);
+    BlockingCall call = BlockingCall.startCall(LIST, location, 0);
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
       for (Path entry : entries) {
         names.add(entry.getFileName().toString());
         call.close();
-        call = BlockingCall.startCall(READ, location, 0);
+        call = BlockingCall.startCall(LIST, location, 0);
       }
     } catch (NoSuchFileException exception) {
       return List.of();

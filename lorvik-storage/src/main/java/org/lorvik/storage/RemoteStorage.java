@@ -64,7 +64,9 @@ public abstract class RemoteStorage implements Storage, Closeable {
   @Override
   public final List<FileStatus> listByPrefix(String location, String namePrefix)
       throws IOException {
-    return callBackend("list", location, () -> fetchChildren(location, namePrefix)).stream()
+    return BlockingCall.startCall(BlockingCall.Operation.LIST, location, 0)
+        .callBackend("list", () -> fetchChildren(location, namePrefix))
+        .stream()
         .filter(child -> !TemporaryNames.isTemporary(child.getName()))
         .sorted(Comparator.comparing(FileStatus::location))
         .toList();

@@ -31,6 +31,7 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
   private final NonceGuard nonceGuard;
   private final Storage storage;
   private final List<CompletableFuture<?>> openRequests = new ArrayList<>();
+  private final StallFailover.History failoverHistory = new StallFailover.History();
   private ClusterState state = new ClusterState(ClusterSnapshot.getDefaultInstance());
   private @Nullable Leader leader;
   private @Nullable CompletableFuture<Void> nextEvent;
@@ -91,7 +92,7 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
   @Override
   public void onLeadershipAcquired(long term) {
     onLeadershipLost();
-    leader = new Leader(config, state, scheduler, network, storage, term);
+    leader = new Leader(config, state, scheduler, network, storage, failoverHistory, term);
     leader.advanceJobs();
   }
 

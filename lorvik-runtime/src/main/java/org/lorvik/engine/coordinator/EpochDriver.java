@@ -41,6 +41,7 @@ final class EpochDriver {
   private final ShardExits exits;
   private @Nullable EpochBarrier barrier;
   private boolean isEpochProposed;
+  private boolean isBlockedByJarCopy;
   private String damagedCheckpoint = "";
   private String peerCheckpointError = "";
   private String recoveryReason = "";
@@ -118,6 +119,11 @@ final class EpochDriver {
     return exits.isBlocked();
   }
 
+  /** Returns whether a worker could not copy the jar, and no epoch has loaded it since. */
+  boolean isBlockedByJarCopy() {
+    return isBlockedByJarCopy;
+  }
+
   /** Without a log, the next epoch would restart an intact job from its input. */
   boolean canEndEpoch() {
     return !isEpochProposed
@@ -128,6 +134,8 @@ final class EpochDriver {
 
   /** Matches {@code WorkerJob.deactivateJob}, which closes the epoch and drops the preloads. */
   void endEpoch() {
+    // Only another epoch can show that the disks have space again.
+    isBlockedByJarCopy = false;
     barrier = null;
     moves = factory.createMoveScheduler();
   }
@@ -156,6 +164,7 @@ final class EpochDriver {
       accessFailures.observeProgress(worker, message);
       current.handleMessage(worker, message);
     } else if (failure.getIsJarCopy() && !accessFailures.recordJarFailure(worker, cluster)) {
+      isBlockedByJarCopy = true;
       scheduleNewEpoch(current, "worker " + worker.getId() + " " + failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.WORKER_FAULT) {
       membership.quarantineWorker(worker.getIncarnation(), failure.getMessage());
@@ -264,6 +273,11 @@ final class EpochDriver {
     } else if (hadAllMemory && failure.getFitsSpillFile()) {
       memory.updateFlags(flags -> flags.setNeedsSpillFiles(true));
       barrier = failure.getBlocksSuperstep() ? null : barrier;
+    } else if (membership.getIoStalls().hasStallOfEndedJob(worker)) {
+      // It rejoins with all its memory once the call returns.
+      membership.quarantineWorker(
+          worker.getIncarnation(),
+          "an ended job keeps its memory in a blocked call: " + failure.getMessage());
     } else if (hadAllMemory) {
       job.failJob(failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT) {
@@ -291,6 +305,7 @@ final class EpochDriver {
     if (job.isOutcomeProposed()) {
       return;
     }
+    isBlockedByJarCopy &= !accessError.isEmpty() || !current.isSynced();
     List<ShardAssignment> movedShards = current.getReadyMove();
     if (revocations.hasRevokedShards()) {
       barrier = null;

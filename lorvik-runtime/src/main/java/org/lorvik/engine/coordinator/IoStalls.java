@@ -19,10 +19,12 @@ final class IoStalls {
   static final long PAUSE_DELAY_MILLIS = 25_000;
 
   // Machines resume at different times when a storage server returns.
-  private static final long EVICTION_DELAY_MILLIS = 15_000;
+  static final long EVICTION_DELAY_MILLIS = 15_000;
   // The first of them may have started before an outage ended.
   private static final int CONFIRMING_FAILURE_COUNT = 2;
-  private static final long PROBE_INTERVAL_MILLIS = 2000;
+  static final long PROBE_INTERVAL_MILLIS = 2000;
+  // A connector may list millions of entries in one call.
+  private static final long REMOTE_LISTING_PAUSE_DELAY_MILLIS = 540_000;
 
   /** Its times are values of {@code overdue_ms}, which a pause of the leader does not advance. */
   private static final class Stall {
@@ -51,7 +53,11 @@ final class IoStalls {
     }
 
     boolean pausesJob() {
-      return isBlocked() && report.getOverdueMs() >= PAUSE_DELAY_MILLIS;
+      boolean isRemoteListing = report.getIsListing() && !report.getLocation().startsWith("file:");
+      return isBlocked()
+          && !report.getHasJobEnded()
+          && report.getOverdueMs()
+              >= (isRemoteListing ? REMOTE_LISTING_PAUSE_DELAY_MILLIS : PAUSE_DELAY_MILLIS);
     }
 
     boolean awaitsFailures() {
@@ -92,6 +98,12 @@ final class IoStalls {
   boolean hasStallWithin(long millis) {
     return stallsByIncarnation.values().stream()
         .anyMatch(stall -> stall.isBlocked() && stall.report.getOverdueMs() < millis);
+  }
+
+  /** Returns whether an ended job may keep memory on {@code worker} until its call returns. */
+  boolean hasStallOfEndedJob(WorkerInfo worker) {
+    Stall stall = stallsByIncarnation.get(worker.getIncarnation());
+    return stall != null && stall.report.getHasJobEnded();
   }
 
   void recordHeartbeat(WorkerInfo worker, WorkerMessage heartbeat) {
@@ -143,7 +155,8 @@ final class IoStalls {
     }
   }
 
-  private void requestProbe(IoStall report) {
+  /** Asks the next healthy worker to repeat the call of {@code report}. */
+  void requestProbe(IoStall report) {
     List<WorkerInfo> workers = listHealthyWorkers();
     if (!workers.isEmpty()) {
       membership.sendMessage(

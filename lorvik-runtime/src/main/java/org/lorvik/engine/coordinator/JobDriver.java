@@ -187,6 +187,7 @@ final class JobDriver {
             || !describeHeapShortage().isEmpty()
             || !claimer.getAbsenceReason().isEmpty()
             || isOutputHung
+            || (epochs != null && epochs.isBlockedByJarCopy())
             || (stages != null && stages.isBlockedByExits())
             || (epochs != null && epochs.isBlockedByExits());
   }

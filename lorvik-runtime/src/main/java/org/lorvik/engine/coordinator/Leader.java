@@ -28,6 +28,7 @@ final class Leader {
   private final Registrar registrar;
   private final JobScheduler jobs;
   private final StatusReports reports;
+  private final StallFailover failover;
   private final long lastInheritedJobNumber;
 
   Leader(
@@ -36,6 +37,7 @@ final class Leader {
       Scheduler scheduler,
       CoordinatorNetwork network,
       Storage storage,
+      StallFailover.History failoverHistory,
       long term) {
     this.context =
         new LeaderContext(
@@ -47,6 +49,9 @@ final class Leader {
     context.setSizeErrorHandler(jobs::failJob);
     this.registrar = new Registrar(context, state, membership);
     this.reports = new StatusReports(context, state, membership, registrar, jobs);
+    this.failover =
+        new StallFailover(
+            context, state, membership.getIoStalls(), failoverHistory, network::yieldLeadership);
     this.lastInheritedJobNumber = state.getLastJobNumber();
     new StorageSweeper(context, state, membership).scheduleSweep();
   }
@@ -163,6 +168,7 @@ final class Leader {
       membership.recordLinkProbe(worker, message.getLinkProbed());
     } else if (message.hasIoProbed()) {
       membership.getIoStalls().recordProbe(worker, message.getIoProbed());
+      failover.recordProbe(message.getIoProbed());
     } else if (driver != null) {
       if (message.hasPeerUnreachable()) {
         membership.recordUnreachablePeer(worker, message);
@@ -194,7 +200,9 @@ final class Leader {
   }
 
   void advanceJobs() {
-    context.getStalls().checkCalls(context.getNowMillis());
+    if (context.getStalls().checkCalls(context.getNowMillis())) {
+      failover.advanceProbes();
+    }
     registrar.finishDecidedJob();
     jobs.advanceJobs();
   }

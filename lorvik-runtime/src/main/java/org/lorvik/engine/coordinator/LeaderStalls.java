@@ -3,6 +3,7 @@ package org.lorvik.engine.coordinator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.lorvik.engine.protocol.CallTimeouts;
@@ -37,8 +38,10 @@ final class LeaderStalls {
     this.pendingCalls = pendingCalls;
   }
 
-  void checkCalls(long nowMillis) {
-    if (nowMillis >= nextCheckMillis) {
+  /** Updates the overdue calls once per interval, and returns whether it has done so. */
+  boolean checkCalls(long nowMillis) {
+    boolean isDue = nowMillis >= nextCheckMillis;
+    if (isDue) {
       nextCheckMillis = nowMillis + CHECK_INTERVAL_MILLIS;
       timeouts.updateCalls(pendingCalls.get(), CHECK_INTERVAL_MILLIS);
       overdueCalls =
@@ -47,6 +50,17 @@ final class LeaderStalls {
               .map(Map.Entry::getKey)
               .toList();
     }
+    return isDue;
+  }
+
+  /** Returns the oldest call first. */
+  List<BlockingCall> getOverdueCalls() {
+    return overdueCalls;
+  }
+
+  /** Returns how long the leader has run since the timeout of the overdue {@code call}. */
+  long getOverdueMillis(BlockingCall call) {
+    return -Objects.requireNonNull(timeouts.getRemainingMillisByCall().get(call));
   }
 
   /** Describes an overdue call within {@code location}, or returns "". */

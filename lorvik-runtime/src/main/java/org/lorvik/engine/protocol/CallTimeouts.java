@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import org.lorvik.engine.proto.IoStall;
 import org.lorvik.storage.BlockingCall;
 
 /** The time that each pending I/O call of a process has left. */
@@ -28,6 +29,18 @@ public final class CallTimeouts {
   /** Returns a view, oldest call first. An overdue call has at most 0 ms. */
   public Map<BlockingCall, Long> getRemainingMillisByCall() {
     return Collections.unmodifiableMap(remainingMillisByCall);
+  }
+
+  /** Returns what another process needs to repeat {@code call}. */
+  public static IoStall.Builder describeStall(BlockingCall call) {
+    return IoStall.newBuilder()
+        .setOperation(call.getVerb())
+        .setLocation(call.getLocation())
+        .setIsRead(call.getOperation() == BlockingCall.Operation.READ)
+        .setIsListing(call.getOperation() == BlockingCall.Operation.LIST)
+        .setOffset(call.getOffset())
+        .setByteCount(call.getByteCount())
+        .setFailureCount(call.getFailureCount());
   }
 
   private static long getTimeoutMillis(BlockingCall call) {

@@ -3,6 +3,7 @@ package org.lorvik.engine.worker;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.log.LogDisk;
 import org.lorvik.engine.proto.IoStall;
 import org.lorvik.engine.protocol.CallTimeouts;
+import org.lorvik.engine.protocol.IoMonitor;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.storage.BlockingCall;
 import org.lorvik.storage.Durability;
@@ -29,14 +31,18 @@ final class IoWatchdog {
   private static final Logger LOGGER = LoggerFactory.getLogger(IoWatchdog.class);
   private static final int PROBE_BUFFER_BYTES = 64 << 10;
   private static final long MAX_PROBE_WRITE_BYTES = 64 << 20;
+  // Concurrent probes add to the load of slow storage, but a hung one must not prevent all others.
+  private static final long EXCLUSIVE_PROBE_MILLIS = 30_000;
+  private static final int MAX_PROBE_COUNT = 64;
 
   private final Scheduler scheduler;
   private final WorkerResources resources;
   private final CallTimeouts timeouts = new CallTimeouts();
   private final Set<BlockingCall> abandonedCalls = new HashSet<>();
+  private final Set<BlockingCall> endedJobCalls = new HashSet<>();
+  private final Map<String, Long> probeStartMillisByLocation = new HashMap<>();
   private @Nullable BlockingCall stalledCall;
   private long stallId;
-  private boolean isProbing;
 
   IoWatchdog(Scheduler scheduler, WorkerResources resources) {
     this.scheduler = scheduler;
@@ -55,7 +61,10 @@ final class IoWatchdog {
   @Nullable IoStall checkCalls(long intervalMillis) {
     Set<BlockingCall> calls = new LinkedHashSet<>(resources.ioMonitor().pendingCalls().get());
     if (abandonedCalls.retainAll(calls)) {
-      scheduler.setBlockedThreadCount(abandonedCalls.size());
+      replaceBlockedThreads();
+    }
+    if (endedJobCalls.retainAll(calls)) {
+      replaceBlockedThreads();
     }
     calls.removeAll(abandonedCalls);
     timeouts.updateCalls(calls, intervalMillis);
@@ -66,9 +75,8 @@ final class IoWatchdog {
     for (Map.Entry<BlockingCall, Long> entry : timeouts.getRemainingMillisByCall().entrySet()) {
       BlockingCall call = entry.getKey();
       long remainingMillis = entry.getValue();
-      // A failing call must not hide a blocked one.
       if (remainingMillis <= 0
-          && (stalledCall == null || (!hasStall() && call.getFailureCount() == 0))) {
+          && (stalledCall == null || getPriority(call) > getPriority(stalledCall))) {
         LOGGER.warn("a call to {} does not return", call.describeCall());
         stalledCall = call;
         stallId = scheduler.nextRandomLong();
@@ -78,6 +86,20 @@ final class IoWatchdog {
       }
     }
     return stall;
+  }
+
+  /** A failing call must not hide a blocked one, and that of an ended job must hide neither. */
+  private int getPriority(BlockingCall call) {
+    return endedJobCalls.contains(call) ? 0 : call.getFailureCount() > 0 ? 1 : 2;
+  }
+
+  /** Called when this worker's last job has ended. Replaces the threads that wait for storage. */
+  void markEndedJobCalls() {
+    IoMonitor monitor = resources.ioMonitor();
+    monitor.pendingCalls().get().stream()
+        .filter(call -> call.getFailureCount() == 0 && !monitor.isLocal(call.getLocation()))
+        .forEach(endedJobCalls::add);
+    replaceBlockedThreads();
   }
 
   /**
@@ -97,47 +119,56 @@ final class IoWatchdog {
                         || !Locations.isWithin(call.getLocation(), awaitedDirectory))
             .collect(Collectors.toSet());
     if (abandonedCalls.retainAll(calls)) {
-      scheduler.setBlockedThreadCount(abandonedCalls.size());
+      replaceBlockedThreads();
     }
     if (abandonedCalls.addAll(calls)) {
-      scheduler.setBlockedThreadCount(abandonedCalls.size());
-      // One of them may be the probe.
-      isProbing = false;
+      replaceBlockedThreads();
     }
   }
 
-  /** Runs {@code onSuccess} once this worker has done what another one is blocked in. */
+  /** Runs {@code onSuccess} once this worker has done what another process is blocked in. */
   void probeLocation(IoStall stall, Runnable onSuccess) {
-    if (isProbing) {
+    long nowMillis = scheduler.getMonotonicMillis();
+    if (probeStartMillisByLocation.containsKey(stall.getLocation())
+        || probeStartMillisByLocation.size() >= MAX_PROBE_COUNT
+        || probeStartMillisByLocation.values().stream()
+            .anyMatch(startMillis -> nowMillis - startMillis < EXCLUSIVE_PROBE_MILLIS)) {
       return;
     }
-    isProbing = true;
+    probeStartMillisByLocation.put(stall.getLocation(), nowMillis);
+    replaceBlockedThreads();
     scheduler.submitWork(
         stall.getIsLocal() ? Scheduler.ExecutorKind.LOG : Scheduler.ExecutorKind.CONCURRENT,
-        () -> {
-          runProbe(stall);
-          return true;
-        },
+        // No job waits for a probe of shared storage, so its calls must not pause one.
+        () ->
+            stall.getIsLocal()
+                ? runProbe(stall)
+                : BlockingCall.runUnlistedCalls(() -> runProbe(stall)),
         _ -> {
-          isProbing = false;
+          finishProbe(stall);
           onSuccess.run();
         },
         throwable -> {
-          isProbing = false;
+          finishProbe(stall);
           LOGGER.warn("the probe for {} failed: {}", stall.getLocation(), throwable.toString());
         });
   }
 
+  private void finishProbe(IoStall stall) {
+    probeStartMillisByLocation.remove(stall.getLocation());
+    replaceBlockedThreads();
+  }
+
+  private void replaceBlockedThreads() {
+    scheduler.setBlockedThreadCount(
+        abandonedCalls.size() + endedJobCalls.size() + probeStartMillisByLocation.size());
+  }
+
   private IoStall describeStall(BlockingCall call, long overdueMillis) {
-    return IoStall.newBuilder()
+    return CallTimeouts.describeStall(call)
         .setId(stallId)
-        .setOperation(call.getVerb())
-        .setLocation(call.getLocation())
-        .setIsRead(call.getOperation() == BlockingCall.Operation.READ)
         .setIsLocal(resources.ioMonitor().isLocal(call.getLocation()))
-        .setOffset(call.getOffset())
-        .setByteCount(call.getByteCount())
-        .setFailureCount(call.getFailureCount())
+        .setHasJobEnded(endedJobCalls.contains(call))
         .setOverdueMs(overdueMillis)
         .build();
   }
@@ -149,14 +180,18 @@ final class IoWatchdog {
         .map(call -> "is in a call to " + call.describeCall());
   }
 
-  private void runProbe(IoStall stall) throws IOException {
+  private boolean runProbe(IoStall stall) throws IOException {
     if (stall.getIsLocal()) {
       probeLogDisk();
+    } else if (stall.getIsListing()) {
+      // No entry has this prefix, so the probe retains none.
+      resources.storage().listByPrefix(stall.getLocation(), TemporaryNames.createName());
     } else if (stall.getIsRead()) {
       probeRead(resources.storage(), stall);
     } else {
       probeWrite(resources.storage(), stall);
     }
+    return true;
   }
 
   private void probeLogDisk() throws IOException {

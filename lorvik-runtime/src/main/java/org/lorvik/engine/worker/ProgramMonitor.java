@@ -47,15 +47,20 @@ final class ProgramMonitor implements ProgramClass.Loader {
     }
   }
 
+  /** Leaves the compute threads to this job and returns true, if its work is running on them. */
+  boolean isolateComputeWork(String blockedCall) {
+    if (!channel.getScheduler().isolateComputeWork(channel)) {
+      return false;
+    }
+    resources.executor().replaceThreads();
+    LOGGER.warn(
+        "{} has ended, but keeps its memory until {} returns", channel.getLogPrefix(), blockedCall);
+    return true;
+  }
+
   private void isolateBlockedCall() {
     Optional<String> call = findRunningCall();
-    if (call.isPresent() && channel.getScheduler().isolateComputeWork(channel)) {
-      resources.executor().replaceThreads();
-      LOGGER.warn(
-          "{} has ended, but keeps its memory until {} returns",
-          channel.getLogPrefix(),
-          call.get());
-    } else {
+    if (call.isEmpty() || !isolateComputeWork(call.get())) {
       scheduleIsolation();
     }
   }

@@ -213,7 +213,11 @@ public final class Worker implements WorkerEvents {
   }
 
   private void endJobs(long lastNumber, CoordinatorMessage message, Runnable onStopped) {
+    boolean hadJobs = !jobs.isEmpty();
     jobs.endJobs(lastNumber, message.getUnfinishedJobNumbersList(), onStopped);
+    if (hadJobs && jobs.isEmpty()) {
+      watchdog.markEndedJobCalls();
+    }
     fence.rejectJobs(jobs::hasEnded);
     taskSlotsByJob.keySet().removeIf(jobs::hasEnded);
     taskOutputsByJob.keySet().removeIf(jobs::hasEnded);
@@ -337,6 +341,9 @@ public final class Worker implements WorkerEvents {
     IoStall stall = watchdog.checkCalls(heartbeatTimeoutMillis / HEARTBEATS_PER_TIMEOUT);
     if (stall != null) {
       message.setIoStall(stall);
+      if (watchdog.hasStall() && !stall.getIsLocal()) {
+        jobs.isolateEndedJobs();
+      }
     }
     network.sendToCoordinator(
         message

@@ -222,6 +222,10 @@ final class WorkerJob {
     channel.getScheduler().replaceComputeThread();
   }
 
+  void isolateComputeWork() {
+    program.isolateComputeWork("its call to storage");
+  }
+
   private long getCopyBytes() {
     return peerBlocks.getDiskBytes() + standbyCopies.getDiskBytes();
   }

@@ -1,5 +1,6 @@
 package org.lorvik.engine.worker;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** The jobs that have state on a worker. Only the active one has an open epoch. */
 final class WorkerJobs {
   private final Map<Long, WorkerJob> jobsByNumber = new TreeMap<>();
+  // The ended jobs whose work has not stopped.
+  private final Set<WorkerJob> stoppingJobs = new LinkedHashSet<>();
   private long activeJobNumber;
   // Every job up to this number has ended, except for unfinishedJobNumbers.
   private long lastEndedJobNumber;
@@ -72,8 +75,18 @@ final class WorkerJobs {
     if (lastJob == null) {
       onStopped.run();
     } else {
-      lastJob.closeJob(onStopped);
+      stoppingJobs.add(lastJob);
+      lastJob.closeJob(
+          () -> {
+            stoppingJobs.remove(lastJob);
+            onStopped.run();
+          });
     }
+  }
+
+  /** Gives other jobs new compute threads if an ended job still occupies the current ones. */
+  void isolateEndedJobs() {
+    stoppingJobs.forEach(WorkerJob::isolateComputeWork);
   }
 
   /** Drops the state of the selected jobs, without marking them as ended. */

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lorvik.engine.proto.IoStall;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.BlockingCall;
 import org.lorvik.storage.FileStorage;
 import org.lorvik.storage.Storage;
 
@@ -22,6 +23,7 @@ class IoWatchdogTest {
   private final ByteArrayInputStream input = new ByteArrayInputStream(new byte[300_000]);
   private final List<Long> readOffsets = new ArrayList<>();
   private final List<Long> deletedFileSizes = new ArrayList<>();
+  private final List<String> listedLocations = new ArrayList<>();
 
   @Test
   void probeReadsRangeOfStall(@TempDir Path directory) throws IOException {
@@ -47,6 +49,12 @@ class IoWatchdogTest {
     assertThat(directory).isEmptyDirectory();
   }
 
+  @Test
+  void probeRepeatsListingAsUnlistedCall(@TempDir Path directory) {
+    runProbe(IoStall.newBuilder().setLocation("file:" + directory).setIsListing(true));
+    assertThat(listedLocations).containsExactly("file:" + directory);
+  }
+
   private void runProbe(IoStall.Builder stall) {
     Storage files = new FileStorage();
     Storage storage =
@@ -57,6 +65,12 @@ class IoWatchdogTest {
                 readOffsets.add((Long) arguments[1]);
                 return input;
               }
+              if (method.getName().equals("listByPrefix")) {
+                listedLocations.add((String) arguments[0]);
+                try (BlockingCall call = BlockingCall.startRead(listedLocations.getLast(), 0, 0)) {
+                  assertThat(BlockingCall.listPendingCalls()).doesNotContain(call);
+                }
+              }
               if (method.getName().equals("deleteRecursively")) {
                 deletedFileSizes.add(
                     Files.size(Path.of(((String) arguments[0]).substring("file:".length()))));
@@ -64,7 +78,10 @@ class IoWatchdogTest {
               return method.invoke(files, arguments);
             });
     Scheduler scheduler =
-        createProxy(Scheduler.class, (_, _, arguments) -> ((Callable<?>) arguments[1]).call());
+        createProxy(
+            Scheduler.class,
+            (_, method, arguments) ->
+                method.getName().equals("submitWork") ? ((Callable<?>) arguments[1]).call() : 0L);
     new IoWatchdog(
             scheduler,
             new WorkerResources(storage, null, null, null, null, null, null, null, null, null))

@@ -23,6 +23,7 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.HarFileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.UnsupportedFileSystemException;
+import org.lorvik.storage.BlockingCall;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Locations;
 import org.lorvik.storage.PermanentStorageException;
@@ -58,9 +59,12 @@ public final class ConnectorStorage extends RemoteStorage {
 
   @Override
   public String resolveLocation(String location) throws IOException {
-    return Locations.canHaveLinks(location)
-        ? StorageExceptions.callBackend("resolve", location, () -> resolveMountPoint(location))
-        : location;
+    if (!Locations.canHaveLinks(location)) {
+      return location;
+    }
+    try (var _ = BlockingCall.startRead(location, 0, 0)) {
+      return StorageExceptions.callBackend("resolve", location, () -> resolveMountPoint(location));
+    }
   }
 
   private String resolveMountPoint(String location) throws IOException {

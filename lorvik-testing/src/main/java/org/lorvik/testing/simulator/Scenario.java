@@ -84,8 +84,18 @@ record Scenario(
 
   static Scenario createWithoutFaults(
       int workerCount, long maxWorkDuration, long logBudgetBytes, JobPlan... jobs) {
+    return createWithoutFaults(
+        /* coordinatorCount= */ 1, workerCount, maxWorkDuration, logBudgetBytes, jobs);
+  }
+
+  static Scenario createWithoutFaults(
+      int coordinatorCount,
+      int workerCount,
+      long maxWorkDuration,
+      long logBudgetBytes,
+      JobPlan... jobs) {
     return new Scenario(
-        1,
+        coordinatorCount,
         workerCount,
         AMPLE_MEMORY_BYTES,
         logBudgetBytes,

@@ -245,8 +245,68 @@ class BlockedIoTest {
         .containsOnly(expectedState);
   }
 
-  private static List<BlockingCall> createCalls(
-      Operation operation, String location, long byteCount) {
+  @Test
+  void slowRemoteListingPausesNoJob() {
+    List<BlockingCall> calls = createCalls(Operation.LIST, "gs://bucket/input", 0);
+    runFault(
+        JOB,
+        Work.IMPORT,
+        cluster ->
+            cluster.workers.forEach(
+                worker ->
+                    worker.process.blockExecutor(ExecutorKind.CONCURRENT, DURATION, () -> calls)));
+    assertWaitsWithoutPause();
+  }
+
+  @Test
+  void memoryShortageBehindCallOfEndedJobEvictsWorker() {
+    Cluster result =
+        runFault(
+            JOB.withMinWorkers(3),
+            Work.SUPERSTEP,
+            cluster -> {
+              // One read outlasts the first job, which ends after that read's timeout.
+              WorkerNode worker = cluster.workers.getFirst();
+              Work.IMPORT.blockWorker(worker, DURATION, 0);
+              worker.process.submitWork(ExecutorKind.CONCURRENT, () -> true, _ -> {}, _ -> {});
+              Work.IMPORT.blockWorker(worker, 0, 0);
+              cluster
+                  .workers
+                  .getLast()
+                  .process
+                  .blockExecutor(ExecutorKind.COMPUTE, 35 * SECOND, List::of);
+              cluster.expectedEvictionCause = "an ended job keeps its memory";
+              failAllocationOfSecondJob(cluster, worker);
+            });
+    assertThat(result.getEventCount("expected eviction")).isOne();
+  }
+
+  private static void failAllocationOfSecondJob(Cluster cluster, WorkerNode worker) {
+    cluster.eventListener =
+        () -> {
+          var snapshot = getLeader(cluster).coordinator.takeSnapshot();
+          if (snapshot.getJobsCount() == 2 && snapshot.getJobs(1).hasGraph()) {
+            cluster.eventListener = () -> {};
+            // A heartbeat precedes the failure.
+            List<BlockingCall> calls = worker.process.listPendingCalls();
+            worker.process.blockExecutor(ExecutorKind.COMPUTE, 3 * SECOND, () -> calls);
+            refuseAllocationsUntilEviction(cluster, worker);
+          }
+        };
+  }
+
+  private static void refuseAllocationsUntilEviction(Cluster cluster, WorkerNode worker) {
+    boolean hasEffect =
+        cluster.getEventCount("expected eviction") + cluster.getEventCount("FAILED") > 0;
+    worker.pool.freeUnusedBuffers();
+    worker.process.limitNextComputation(hasEffect ? 0 : 1);
+    if (!hasEffect) {
+      cluster.queue.scheduleEvent(
+          MILLISECOND, () -> refuseAllocationsUntilEviction(cluster, worker));
+    }
+  }
+
+  static List<BlockingCall> createCalls(Operation operation, String location, long byteCount) {
     try (BlockingCall call = BlockingCall.startCall(operation, location, byteCount)) {
       return List.of(call);
     }
