@@ -288,9 +288,13 @@ class BlockedIoTest {
           if (snapshot.getJobsCount() == 2 && snapshot.getJobs(1).hasGraph()) {
             cluster.eventListener = () -> {};
             // A heartbeat precedes the failure.
-            List<BlockingCall> calls = worker.process.listPendingCalls();
-            worker.process.blockExecutor(ExecutorKind.COMPUTE, 3 * SECOND, () -> calls);
-            refuseAllocationsUntilEviction(cluster, worker);
+            cluster
+                .workers
+                .getLast()
+                .process
+                .blockExecutor(ExecutorKind.COMPUTE, 3 * SECOND, List::of);
+            cluster.queue.scheduleEvent(
+                2 * SECOND, () -> refuseAllocationsUntilEviction(cluster, worker));
           }
         };
   }
