@@ -15,6 +15,7 @@ import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.HostProbe;
 import org.lorvik.engine.proto.LinkProbe;
+import org.lorvik.engine.proto.ProcessExit;
 import org.lorvik.engine.proto.RemoveWorker;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
@@ -26,9 +27,6 @@ import org.slf4j.LoggerFactory;
 /** The leader's view of the workers: their connections, their liveness and their eviction. */
 final class Membership {
   static final long NO_CONNECTION = -1;
-
-  /** The end of a process that was not draining. Each leader numbers these from 1. */
-  record Exit(long number, long incarnation, long timeMillis) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
   private static final long TICK_MILLIS = HostFailureDetector.TICK_MILLIS;
@@ -74,7 +72,7 @@ final class Membership {
   private final Map<Long, Member> members = new LinkedHashMap<>();
   private final Map<Long, Member> membersByConnection = new HashMap<>();
   private final Map<String, Long> quarantineEndMillis = new HashMap<>();
-  private final List<Exit> exits = new ArrayList<>();
+  private final List<WorkerExit> exits = new ArrayList<>();
   private final HeartbeatBackoff backoff = new HeartbeatBackoff();
   private long version;
   private long lastJoinMillis;
@@ -154,9 +152,13 @@ final class Membership {
   }
 
   /** Returns the recent exits with a higher number, in order. */
-  List<Exit> listExitsAfter(long number) {
+  List<WorkerExit> listExitsAfter(long number) {
     int count = (int) Math.min(exits.size(), exitCount - number);
     return List.copyOf(exits.subList(exits.size() - count, exits.size()));
+  }
+
+  void recordExitCause(String workerId, ProcessExit report) {
+    exits.forEach(exit -> exit.applyReport(workerId, report));
   }
 
   boolean isConnected(long incarnation) {
@@ -406,7 +408,8 @@ final class Membership {
     }
 
     if (hasExited && !member.isLeaving && !cluster.isDraining(incarnation)) {
-      exits.add(new Exit(++exitCount, incarnation, context.getNowMillis()));
+      exits.add(new WorkerExit(++exitCount, member.info, context.getNowMillis()));
+      network.readExitRecord(member.info, report -> recordExitCause(member.info.getId(), report));
       if (exits.size() > ClusterState.MAX_LOST_WORKER_COUNT) {
         exits.removeFirst();
       }

@@ -127,6 +127,9 @@ final class Registrar {
       WorkerInfo other = findConflictingMember(worker);
       if (other == null) {
         evictPredecessor(worker);
+        if (register.hasPreviousExit()) {
+          membership.recordExitCause(worker.getId(), register.getPreviousExit());
+        }
         addWorker(connectionId, register);
         return;
       }

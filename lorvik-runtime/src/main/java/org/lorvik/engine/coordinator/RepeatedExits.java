@@ -1,17 +1,20 @@
 package org.lorvik.engine.coordinator;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.JobState;
 
 /**
  * Delays the partitions or tasks whose workers keep exiting, and fails the job if they cause that.
  *
- * <p>An exit does not show its cause. But only the work's own exits follow each start promptly,
- * however long that start was delayed. See journal/bug-five-exits-fail-job.md.
+ * <p>An exit is attributed to the work if it follows its start promptly, however long that start
+ * was delayed. It counts towards a failure only once its cause is known to be internal. See
+ * journal/bug-prompt-kills-fail-job.md.
  */
 final class RepeatedExits {
   /**
@@ -30,32 +33,60 @@ final class RepeatedExits {
   private static final long BLOCKING_BACKOFF_MILLIS = 30_000;
   // An exit is prompt within BACKOFF_MILLIS, or within this fraction of the preceding backoff.
   private static final int PROMPT_EXIT_DIVISOR = 4;
+  // The backoff if only unknown causes keep the job from failing. Each further exit doubles it.
+  private static final long UNKNOWN_CAUSE_BACKOFF_MILLIS = 60_000;
+  private static final int MAX_DOUBLING_COUNT = 10;
+  // No other job starts for this long then, since a restarted worker's report may fail this one.
+  private static final long REPORT_TIMEOUT_MILLIS = 30_000;
 
   /** The consecutive exits with one partition or task. */
   private static final class Series {
+    final List<WorkerExit> attributedExits = new ArrayList<>();
     int exitCount;
-    int attributedCount;
     int superstep;
     long lastExitMillis;
 
+    long countExits(WorkerExit.Cause cause) {
+      return attributedExits.stream().filter(exit -> exit.getCause() == cause).count();
+    }
+
+    boolean isCausedByWork() {
+      return countExits(WorkerExit.Cause.INTERNAL) >= MAX_ATTRIBUTED_EXIT_COUNT;
+    }
+
+    /** Returns the number of attributed exits that are or may be internal. */
+    long countSuspectedExits() {
+      return attributedExits.size() - countExits(WorkerExit.Cause.EXTERNAL);
+    }
+
     long getBackoffMillis() {
+      long excessCount = countSuspectedExits() - MAX_ATTRIBUTED_EXIT_COUNT;
+      return Math.max(
+          getBaseBackoffMillis(),
+          excessCount < 0
+              ? 0
+              : UNKNOWN_CAUSE_BACKOFF_MILLIS << Math.min(excessCount, MAX_DOUBLING_COUNT));
+    }
+
+    long getBaseBackoffMillis() {
       long stepCount = Math.max(0, exitCount - MAX_UNDELAYED_EXIT_COUNT);
       return BACKOFF_MILLIS * stepCount * (stepCount + 1) / 2;
     }
 
-    void addExit(Work work, long exitMillis) {
-      long promptMillis = Math.max(BACKOFF_MILLIS, getBackoffMillis() / PROMPT_EXIT_DIVISOR);
+    void addExit(Work work, WorkerExit exit) {
+      long promptMillis = Math.max(BACKOFF_MILLIS, getBaseBackoffMillis() / PROMPT_EXIT_DIVISOR);
       if (exitCount == 0
           || work.superstep() != superstep
-          || exitMillis - work.progressMillis() > promptMillis) {
-        attributedCount = 1;
-      } else if (work.hasReported() || getBackoffMillis() > 0) {
+          || exit.timeMillis - work.progressMillis() > promptMillis) {
+        attributedExits.clear();
+        attributedExits.add(exit);
+      } else if (work.hasReported() || getBaseBackoffMillis() > 0) {
         // Otherwise the worker may have been dead before it got the work.
-        attributedCount++;
+        attributedExits.add(exit);
       }
       exitCount++;
       superstep = work.superstep();
-      lastExitMillis = exitMillis;
+      lastExitMillis = exit.timeMillis;
     }
   }
 
@@ -66,7 +97,7 @@ final class RepeatedExits {
   private final Map<Integer, Series> seriesByIndex = new TreeMap<>();
   private long lastExitNumber;
   private long lastExitMillis;
-  private long blockEndMillis = Long.MIN_VALUE;
+  private @Nullable Series blockingSeries;
 
   /** {@code runsUserCode} is whether the work can end its JVM, and so all workers at once. */
   RepeatedExits(ActiveJob job, LeaderContext context, Membership membership, boolean runsUserCode) {
@@ -78,10 +109,10 @@ final class RepeatedExits {
 
   /** Counts the exits since the last call. {@code listWork} takes a worker's incarnation. */
   void countExits(LongFunction<List<Work>> listWork) {
-    for (Membership.Exit exit : membership.listExitsAfter(lastExitNumber)) {
-      lastExitNumber = exit.number();
-      lastExitMillis = exit.timeMillis();
-      List<Work> lostWork = listWork.apply(exit.incarnation());
+    for (WorkerExit exit : membership.listExitsAfter(lastExitNumber)) {
+      lastExitNumber = exit.number;
+      lastExitMillis = exit.timeMillis;
+      List<Work> lostWork = listWork.apply(exit.worker.getIncarnation());
       if (lostWork.isEmpty()) {
         // An idle worker's exit shows that something else ends workers.
         clearExits();
@@ -89,16 +120,14 @@ final class RepeatedExits {
         discountMassFailure(lostWork);
       }
       for (Work work : lostWork) {
-        seriesByIndex
-            .computeIfAbsent(work.index(), _ -> new Series())
-            .addExit(work, lastExitMillis);
+        seriesByIndex.computeIfAbsent(work.index(), _ -> new Series()).addExit(work, exit);
       }
     }
   }
 
   void clearExits() {
     seriesByIndex.clear();
-    blockEndMillis = Long.MIN_VALUE;
+    blockingSeries = null;
   }
 
   void clearExits(int index) {
@@ -113,16 +142,15 @@ final class RepeatedExits {
   boolean checkAttempt(IntFunction<String> describeWork) {
     long nowMillis = context.getNowMillis();
     long endMillis = nowMillis;
+    blockingSeries = null;
     Map.Entry<Integer, Series> delayed = null;
     for (Map.Entry<Integer, Series> entry : seriesByIndex.entrySet()) {
       Series series = entry.getValue();
-      if (series.attributedCount >= MAX_ATTRIBUTED_EXIT_COUNT) {
+      if (series.isCausedByWork()) {
         job.failJob(describeExits(entry, describeWork));
         return false;
       }
-      long startMillis =
-          Math.max(
-              series.lastExitMillis + series.getBackoffMillis(), lastExitMillis + BACKOFF_MILLIS);
+      long startMillis = getStartMillis(series);
       if (series.getBackoffMillis() > 0 && startMillis > endMillis) {
         endMillis = startMillis;
         delayed = entry;
@@ -138,22 +166,32 @@ final class RepeatedExits {
           "%s; the next attempt is delayed by %d s"
               .formatted(describeExits(delayed, describeWork), backoffMillis / 1000));
     }
-    if (backoffMillis >= BLOCKING_BACKOFF_MILLIS) {
-      blockEndMillis = endMillis;
+    boolean awaitsReport =
+        delayed.getValue().countSuspectedExits() >= MAX_ATTRIBUTED_EXIT_COUNT
+            && nowMillis < lastExitMillis + REPORT_TIMEOUT_MILLIS;
+    if (backoffMillis >= BLOCKING_BACKOFF_MILLIS && !awaitsReport) {
+      blockingSeries = delayed.getValue();
     }
     return false;
   }
 
   /** Returns whether the job is in a backoff that is long enough to let other jobs run. */
   boolean isBlocked() {
-    return context.getNowMillis() < blockEndMillis;
+    return blockingSeries != null
+        && !blockingSeries.isCausedByWork()
+        && context.getNowMillis() < getStartMillis(blockingSeries);
+  }
+
+  private long getStartMillis(Series series) {
+    return Math.max(
+        series.lastExitMillis + series.getBackoffMillis(), lastExitMillis + BACKOFF_MILLIS);
   }
 
   /** The exit of a worker with other work shows that the earlier exits had a common cause. */
   private void discountMassFailure(List<Work> lostWork) {
     Map<Integer, Series> others = new TreeMap<>(seriesByIndex);
     lostWork.forEach(work -> others.remove(work.index()));
-    others.values().forEach(series -> series.attributedCount = 0);
+    others.values().forEach(series -> series.attributedExits.clear());
   }
 
   private static String describeExits(

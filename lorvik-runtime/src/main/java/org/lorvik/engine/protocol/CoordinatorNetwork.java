@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.ProcessExit;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.storage.BlockingCall;
 
@@ -36,6 +37,9 @@ public interface CoordinatorNetwork extends HostProber {
 
   /** Reads the states of the worker's threads, and runs {@code onResult} on the event thread. */
   void probeProcess(WorkerInfo worker, Consumer<ProcessState> onResult);
+
+  /** Runs {@code onFound} on the event thread if this host has the worker's exit record. */
+  void readExitRecord(WorkerInfo worker, Consumer<ProcessExit> onFound);
 
   /** Returns the I/O calls of this process that have not returned. */
   List<BlockingCall> listPendingCalls();

@@ -286,22 +286,23 @@ public final class Worker implements WorkerEvents {
     if (!isMember && watchdog.hasStall()) {
       return;
     }
-    network.sendToCoordinator(
-        WorkerMessage.newBuilder()
-            .setRegister(
-                Register.newBuilder()
-                    .setInfo(
-                        config.info().toBuilder()
-                            .setIncarnation(incarnation)
-                            .setVersion(ProductVersion.CURRENT))
-                    .setIsMember(isMember)
-                    .setCounters(
-                        counters
-                            .setClusterName(clusterName)
-                            .setTerm(term)
-                            .setEndedJobCount(jobs.getEndedCount()))
-                    .setNonce(nonce))
-            .build());
+    Register.Builder register =
+        Register.newBuilder()
+            .setInfo(
+                config.info().toBuilder()
+                    .setIncarnation(incarnation)
+                    .setVersion(ProductVersion.CURRENT))
+            .setIsMember(isMember)
+            .setCounters(
+                counters
+                    .setClusterName(clusterName)
+                    .setTerm(term)
+                    .setEndedJobCount(jobs.getEndedCount()))
+            .setNonce(nonce);
+    if (config.previousExit() != null) {
+      register.setPreviousExit(config.previousExit());
+    }
+    network.sendToCoordinator(WorkerMessage.newBuilder().setRegister(register).build());
   }
 
   private void readNonce(String location) {

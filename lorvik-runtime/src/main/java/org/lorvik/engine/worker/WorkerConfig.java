@@ -1,5 +1,7 @@
 package org.lorvik.engine.worker;
 
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.proto.ProcessExit;
 import org.lorvik.engine.proto.WorkerInfo;
 
 /**
@@ -7,5 +9,7 @@ import org.lorvik.engine.proto.WorkerInfo;
  *
  * @param info what it registers with, except for the incarnation
  * @param logBudgetBytes the disk space of its message log, half of which is reserved for redo
+ * @param previousExit the exit of the last process with its data directory, if that is known
  */
-public record WorkerConfig(WorkerInfo info, long logBudgetBytes) {}
+public record WorkerConfig(
+    WorkerInfo info, long logBudgetBytes, @Nullable ProcessExit previousExit) {}

@@ -21,7 +21,7 @@ class WorkerTest {
   private final List<Runnable> timers = new ArrayList<>();
   private final Worker worker =
       new Worker(
-          new WorkerConfig(WorkerInfo.newBuilder().setThreadCount(1).build(), 1),
+          new WorkerConfig(WorkerInfo.newBuilder().setThreadCount(1).build(), 1, null),
           createRecorder(Scheduler.class),
           createRecorder(WorkerNetwork.class),
           new WorkerResources(

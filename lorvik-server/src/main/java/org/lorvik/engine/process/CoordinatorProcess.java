@@ -29,6 +29,7 @@ import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.program.LocalJars;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.ProcessExit;
 import org.lorvik.engine.proto.ProgramSpec;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.protocol.CoordinatorNetwork;
@@ -229,6 +230,19 @@ public final class CoordinatorProcess implements AutoCloseable {
                     .orElse(workers.isStopped(worker) ? ProcessState.IDLE : ProcessState.UNKNOWN);
             eventThread.execute(() -> onResult.accept(state));
           });
+    }
+
+    @Override
+    public void readExitRecord(WorkerInfo worker, Consumer<ProcessExit> onFound) {
+      // The worker's disk may hang, which must not block probeThread.
+      Thread.ofPlatform()
+          .name("exit-record")
+          .daemon()
+          .start(
+              () ->
+                  new ExitRecord(Path.of(worker.getDataDirectory()))
+                      .readExit()
+                      .ifPresent(exit -> eventThread.execute(() -> onFound.accept(exit))));
     }
 
     @Override

@@ -107,7 +107,7 @@ public record ProcessIdentity(long pid, long startTicks, String bootId) {
     }
   }
 
-  private static String readBootId() {
+  static String readBootId() {
     try {
       return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
     } catch (IOException exception) {

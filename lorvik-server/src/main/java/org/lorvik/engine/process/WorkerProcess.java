@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.eventloop.EventThread;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.log.FileLogDisk;
@@ -13,6 +15,7 @@ import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.preparation.GraphPreparation;
 import org.lorvik.engine.program.ProgramClass;
+import org.lorvik.engine.proto.ProcessExit;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.protocol.IoMonitor;
 import org.lorvik.engine.transport.ClusterSecret;
@@ -37,6 +40,7 @@ public final class WorkerProcess implements AutoCloseable {
   private final ProcessResources resources = new ProcessResources();
   private final CountDownLatch drainLatch = new CountDownLatch(1);
   private Runnable leaveRequest = drainLatch::countDown;
+  private @Nullable ExitHooks exitHooks;
 
   private WorkerProcess() {}
 
@@ -70,6 +74,9 @@ public final class WorkerProcess implements AutoCloseable {
           .warn("this worker exits without a signal; a program may have called System.exit");
       return;
     }
+    if (exitHooks != null) {
+      exitHooks.retainMarker();
+    }
     leaveRequest.run();
     try {
       if (!drainLatch.await(DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
@@ -87,6 +94,23 @@ public final class WorkerProcess implements AutoCloseable {
   @Override
   public void close() {
     resources.close();
+  }
+
+  private void startExitRecord(ExitRecord exitRecord, ProcessIdentity process) {
+    try {
+      exitRecord.recordStart(process);
+    } catch (IOException exception) {
+      LoggerFactory.getLogger(WorkerProcess.class)
+          .warn("the cause of this worker's exit will be unknown: {}", exception.toString());
+      return;
+    }
+    exitHooks = ExitHooks.installHooks(exitRecord.getMarkerFile());
+    Thread refreshThread =
+        Thread.ofPlatform()
+            .name("exit-record")
+            .daemon()
+            .start(() -> exitRecord.refreshPeriodically(process));
+    resources.addResource(refreshThread::interrupt);
   }
 
   private void openResources(WorkerOptions options) throws IOException {
@@ -123,6 +147,10 @@ public final class WorkerProcess implements AutoCloseable {
                 eventThread,
                 eventThread::executeOnCaller));
     long pid = ProcessHandle.current().pid();
+    Optional<ProcessIdentity> identity = ProcessIdentity.findProcess(pid);
+    ExitRecord exitRecord = new ExitRecord(directory);
+    ProcessExit previousExit = exitRecord.readExit().orElse(null);
+    identity.ifPresent(process -> startExitRecord(exitRecord, process));
     WorkerInfo info =
         WorkerInfo.newBuilder()
             .setId(options.id())
@@ -130,8 +158,7 @@ public final class WorkerProcess implements AutoCloseable {
             .setPort(network.getPort())
             .setEncryptsFrames(transport.usesTls())
             .setPid(pid)
-            .setStartTicks(
-                ProcessIdentity.findProcess(pid).map(ProcessIdentity::startTicks).orElse(0L))
+            .setStartTicks(identity.map(ProcessIdentity::startTicks).orElse(0L))
             .setDataDirectory(directory.toString())
             .setThreadCount(threadCount)
             .setHeapBytes(Runtime.getRuntime().maxMemory())
@@ -140,7 +167,7 @@ public final class WorkerProcess implements AutoCloseable {
             .build();
     Worker worker =
         new Worker(
-            new WorkerConfig(info, logBudgetBytes),
+            new WorkerConfig(info, logBudgetBytes, previousExit),
             eventThread,
             network,
             new WorkerResources(

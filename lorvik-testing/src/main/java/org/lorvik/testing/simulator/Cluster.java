@@ -152,7 +152,8 @@ final class Cluster {
 
   void addWorker() {
     if (FIRST_WORKER_HOST + workers.size() < Links.HOST_COUNT) {
-      workers.add(new WorkerNode(this, FIRST_WORKER_HOST + workers.size()));
+      workers.add(
+          new WorkerNode(this, FIRST_WORKER_HOST + workers.size(), /* previousExit= */ null));
     }
   }
 
@@ -198,7 +199,6 @@ final class Cluster {
       countEvent(command.getTypeCase().name());
     }
     jobs.forEach(job -> job.observeCommand(command));
-    faults.observeCommand(command);
     faults.drawFault(command.hasDecideOutcome() || command.hasStartEpoch() ? 4 : 1);
   }
 

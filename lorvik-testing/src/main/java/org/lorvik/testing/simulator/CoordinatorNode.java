@@ -9,6 +9,7 @@ import org.lorvik.engine.coordinator.CoordinatorConfig;
 import org.lorvik.engine.master.InProcessMaster;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.ProcessExit;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.CoordinatorNetwork;
@@ -142,6 +143,14 @@ final class CoordinatorNode implements CoordinatorNetwork {
             ? ProcessState.UNKNOWN
             : target.process.isStarved() ? ProcessState.BUSY : ProcessState.IDLE;
     process.scheduleAction(EventQueue.MILLISECOND, () -> onResult.accept(state));
+  }
+
+  @Override
+  public void readExitRecord(WorkerInfo worker, Consumer<ProcessExit> onFound) {
+    WorkerNode target = cluster.getWorker(worker);
+    if (target.isExitRecordReadable) {
+      process.scheduleAction(EventQueue.MILLISECOND, () -> onFound.accept(target.getExit()));
+    }
   }
 
   @Override

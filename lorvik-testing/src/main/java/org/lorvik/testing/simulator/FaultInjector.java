@@ -2,7 +2,6 @@ package org.lorvik.testing.simulator;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.protocol.Scheduler;
 
 /** Injects faults just after protocol steps, so that they fall in every phase of a job. */
@@ -10,8 +9,6 @@ final class FaultInjector {
   private static final long MAX_FAULT_DURATION = 15 * EventQueue.SECOND;
   private static final long HOLD_DURATION = 60 * EventQueue.SECOND;
   private static final long PAUSE_CHECK_INTERVAL = 10 * EventQueue.SECOND;
-  // Avoids an open bug: a fifth prompt exit fails a healthy job (workers/prompt_kills_fail_job).
-  private static final int MAX_PROMPT_EXIT_COUNT = 4;
 
   private final Cluster cluster;
   private final EventQueue queue;
@@ -20,9 +17,6 @@ final class FaultInjector {
   private long endTime;
   private long restartBlockEndTime;
   private boolean isHolding;
-  // The epochs since the last new superstep in which a worker has exited.
-  private int exitEpochCount;
-  private boolean hasEpochExit;
 
   FaultInjector(Cluster cluster) {
     this.cluster = cluster;
@@ -39,26 +33,12 @@ final class FaultInjector {
     remainingCount = 0;
   }
 
-  void observeCommand(Command command) {
-    if (command.hasAppendRecord() || command.hasDecideOutcome()) {
-      exitEpochCount = 0;
-    } else if (command.hasStartEpoch()) {
-      hasEpochExit = false;
-    } else if (command.getRemoveWorker().getHasExited() && !hasEpochExit) {
-      hasEpochExit = true;
-      exitEpochCount++;
-    }
-  }
-
   void drawFault(int weight) {
     if (remainingCount > 0 && queue.drawBoolean(weight * cluster.scenario.faultProbability())) {
       remainingCount--;
       Fault fault = queue.drawElement(cluster.scenario.faultWeights());
-      long delay =
-          exitEpochCount < MAX_PROMPT_EXIT_COUNT
-              ? queue.drawDuration(10, 30 * EventQueue.MILLISECOND)
-              : queue.drawDuration(MAX_FAULT_DURATION, HOLD_DURATION);
-      queue.scheduleEvent(delay, () -> injectFault(fault));
+      queue.scheduleEvent(
+          queue.drawDuration(10, 30 * EventQueue.MILLISECOND), () -> injectFault(fault));
     }
   }
 
@@ -220,7 +200,8 @@ final class FaultInjector {
           delay,
           () ->
               cluster.workers.set(
-                  cluster.workers.indexOf(worker), new WorkerNode(cluster, worker.host)));
+                  cluster.workers.indexOf(worker),
+                  new WorkerNode(cluster, worker.host, worker.getExit())));
     }
   }
 

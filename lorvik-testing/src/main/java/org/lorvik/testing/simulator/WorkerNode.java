@@ -13,6 +13,7 @@ import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.program.ProgramClass;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.ProcessExit;
 import org.lorvik.engine.proto.RunTask;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
@@ -38,6 +39,7 @@ final class WorkerNode implements WorkerNetwork {
   final SimulatedShuffleDisk shuffleDisk;
   final BufferPool pool = new BufferPool();
   private final Cluster cluster;
+  private final long startTicks;
   final Worker worker;
   private final ReceivedBlocks receivedBlocks = new ReceivedBlocks();
   private @Nullable ControlConnection connection;
@@ -58,7 +60,14 @@ final class WorkerNode implements WorkerNetwork {
   /** No coordinator can read the states of its threads. */
   boolean isProcessHidden;
 
-  WorkerNode(Cluster cluster, int host) {
+  /** The coordinators can read its exit record, as on their own host. */
+  boolean isExitRecordReadable;
+
+  /** Its program ends the process, not a fault. */
+  boolean isExitInternal;
+
+  WorkerNode(Cluster cluster, int host, @Nullable ProcessExit previousExit) {
+    this.startTicks = cluster.queue.getTime();
     this.cluster = cluster;
     this.host = host;
     this.shuffleDisk = new SimulatedShuffleDisk(cluster, host);
@@ -69,7 +78,7 @@ final class WorkerNode implements WorkerNetwork {
             // Frames are encoded differently within a host and between hosts.
             .setHost("simulated-" + host / 2)
             .setPort(host)
-            .setStartTicks(cluster.queue.getTime())
+            .setStartTicks(startTicks)
             .setCoreCount(Short.MAX_VALUE)
             .setThreadCount(1 + cluster.queue.random.nextInt(2))
             .setHeapBytes(HEAP_BYTES)
@@ -77,7 +86,7 @@ final class WorkerNode implements WorkerNetwork {
             .build();
     this.worker =
         new Worker(
-            new WorkerConfig(info, cluster.scenario.logBudgetBytes()),
+            new WorkerConfig(info, cluster.scenario.logBudgetBytes(), previousExit),
             process,
             this,
             new WorkerResources(
@@ -97,6 +106,10 @@ final class WorkerNode implements WorkerNetwork {
 
   String getId() {
     return "w" + host;
+  }
+
+  ProcessExit getExit() {
+    return ProcessExit.newBuilder().setStartTicks(startTicks).setIsInternal(isExitInternal).build();
   }
 
   void receiveMessage(long connectionId, CoordinatorMessage message) {

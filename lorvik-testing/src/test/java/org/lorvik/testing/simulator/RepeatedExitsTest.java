@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
 import static org.lorvik.testing.simulator.EventQueue.SECOND;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -57,13 +59,7 @@ class RepeatedExitsTest {
   @ValueSource(longs = {0, 20})
   void partitionThatKillsItsWorkersFailsJob(long delaySeconds) {
     Cluster result =
-        runWithFaults(
-            Integer.MAX_VALUE,
-            delaySeconds * SECOND,
-            (cluster, owner) -> {
-              cluster.jobs.getFirst().killsWorkers = true;
-              restartWorker(cluster, owner);
-            });
+        runWithFaults(Integer.MAX_VALUE, delaySeconds * SECOND, RepeatedExitsTest::crashWorker);
     assertThat(result.jobs.getFirst().describeStatus())
         .startsWith("FAILED '" + (delaySeconds == 0 ? 5 : 13) + " worker processes in a row")
         // Partition 0 is empty.
@@ -77,13 +73,79 @@ class RepeatedExitsTest {
             cluster ->
                 cluster.taskListener =
                     _ -> {
-                      cluster.jobs.getFirst().killsWorkers = true;
                       WorkerNode worker = cluster.getComputingWorker();
-                      cluster.queue.scheduleEvent(0, () -> restartWorker(cluster, worker));
+                      cluster.queue.scheduleEvent(0, () -> crashWorker(cluster, worker));
                     });
     assertThat(result.jobs.getFirst().describeStatus())
         .startsWith("FAILED")
         .contains("exited while they ran task 0");
+  }
+
+  @Test
+  void promptKillsOfEachOwnerFailNoJob() {
+    Cluster result = runWithFaults(FAULT_COUNT, 0, RepeatedExitsTest::restartWorker);
+    assertThat(result.eventCounts).containsEntry(FAULT, FAULT_COUNT).containsKey("COMPLETED");
+  }
+
+  @Test
+  void promptKillsOfEachTaskAttemptFailNoJob() {
+    Cluster result =
+        runScript(
+            cluster ->
+                cluster.taskListener =
+                    _ -> {
+                      WorkerNode worker = cluster.getComputingWorker();
+                      if (cluster.getEventCount("worker exit") < 4 * FAULT_COUNT) {
+                        cluster.queue.scheduleEvent(0, () -> restartWorker(cluster, worker));
+                      }
+                    });
+    assertThat(result.eventCounts).containsKeys("PAUSED after repeated exits", "COMPLETED");
+  }
+
+  @Test
+  void exitsOfUnknownCauseDoubleTheBackoff() {
+    List<Long> exitTimes = new ArrayList<>();
+    Cluster result =
+        runWithFaults(
+            FAULT_COUNT,
+            0,
+            (cluster, owner) -> {
+              exitTimes.add(cluster.queue.getTime());
+              replaceWorker(cluster, owner);
+            });
+    assertThat(result.eventCounts).containsKeys("PAUSED after repeated exits", "COMPLETED");
+    assertThat(exitTimes.get(9) - exitTimes.get(8)).isGreaterThan(960 * SECOND);
+  }
+
+  @Test
+  void internalExitsOnLeadersHostFailJobWithoutRestart() {
+    Cluster result =
+        runWithFaults(
+            FAULT_COUNT,
+            0,
+            (cluster, owner) -> {
+              markInternalExit(cluster, owner);
+              owner.isExitRecordReadable = true;
+              replaceWorker(cluster, owner);
+            });
+    assertThat(result.jobs.getFirst().describeStatus())
+        .startsWith("FAILED '5 worker processes in a row");
+  }
+
+  private static void replaceWorker(Cluster cluster, WorkerNode worker) {
+    cluster.countEvent("worker exit");
+    worker.killProcess();
+    cluster.addWorker();
+  }
+
+  private static void crashWorker(Cluster cluster, WorkerNode worker) {
+    markInternalExit(cluster, worker);
+    restartWorker(cluster, worker);
+  }
+
+  private static void markInternalExit(Cluster cluster, WorkerNode worker) {
+    cluster.jobs.getFirst().killsWorkers = true;
+    worker.isExitInternal = true;
   }
 
   private static void restartWorker(Cluster cluster, WorkerNode worker) {
