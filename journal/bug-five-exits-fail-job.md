@@ -19,7 +19,6 @@
 
 ## Limits
 
-- A script that kills the owner promptly after each of five starts, and no other worker, gives the leader the same observations as a program that ends its JVM.
-  That job fails. For a job with a jar, this also holds if the script kills all owners.
+- Five prompt kills of the owner still failed a job, until [a later fix](bug-prompt-kills-fail-job.md), which does use a marker file.
 - An import or built-in program that ends several workers at once, as by exhausting their heaps, looks like a mass failure. It does not fail, but is `PAUSED`
   for longer and longer, with the task or partition in its reason.

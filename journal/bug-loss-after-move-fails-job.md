@@ -9,4 +9,7 @@
 
 **Test.** `MoveTest.joinerIsLostBeforeOwnersHaveConfiguredTheMove`, in which 3 of 8 seeds failed that way.
 
+Since [moves wait for storage](bug-rollback-after-move.md), a joiner that misses the subscription round gets no partitions, so both tests interrupt the handover instead.
+The simulator's test still reaches the owners with a dropped shard loaded (35 times in 16 runs), but never with a peer checkpoint. It therefore passes without this fix.
+
 **Cost.** None known.

@@ -4,7 +4,7 @@
 |---|---|
 | The simulator accepted an eviction after any earlier fault of a fitting type | `EvictionChecker` requires a fault of that worker or its links in the last 5 s. A few lost frames explain none. |
 | It accepted a discarded peer checkpoint after any damaged log, or beside any job with `GLOBAL_ROLLBACK` | Only holders with a damaged copy count, and only the job's own strategy |
-| It accepted a job that failed for repeated exits | Removed [earlier](bug-five-exits-fail-job.md). 2 of 12,000 seeds then failed, because the injector killed the owner promptly after five starts, which no leader can tell from a program that ends its JVM. That bug is open (`workers/prompt_kills_fail_job`), and is the only reason why the injector now delays its faults after the fourth. |
+| It accepted a job that failed for repeated exits | Removed [earlier](bug-five-exits-fail-job.md). 2 of 12,000 seeds then failed, because the injector killed the owner promptly after five starts. The injector delayed its faults after the fourth until [that bug](bug-prompt-kills-fail-job.md) was fixed. |
 | It accepts an eviction for a storage outage during a superstep | Kept. A real worker blocks, but simulated work cannot. |
 | It accepts a failure for memory | Kept for a first placement, which does not fit or has a refused allocation |
 | `PromiseChecker` skips confinement after a damaged checkpoint or log | Only once a recovery has returned to an older checkpoint after damage to both copies, which the fault model excludes. A damaged log excuses nothing. |

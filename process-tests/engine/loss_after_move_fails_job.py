@@ -1,12 +1,15 @@
 """The loss of a joining worker directly after its move must not fail the job.
 
-Four workers run pagerank. A fifth joins, and is killed once the move
-to it has committed. A TCP proxy delays the coordinator's messages to the four owners by up to 1 s
+Four workers run pagerank. A fifth joins, is paused before it gets the request for the handover, and is killed
+once the move to it has committed without that handover.
+A TCP proxy delays the coordinator's messages to the four owners by up to 1 s
 and delivers them in bursts, so an owner gets the move's epoch and the recovery's epoch together.
 With --control the fifth worker is killed 4 s later, after the owners have configured the move.
 """
 
 import json
+import re
+import signal
 import socket
 import threading
 import time
@@ -14,12 +17,15 @@ import time
 from cluster_harness import Cluster, SetupError, hash_output, run_main, wait_until
 
 BURST_INTERVAL_SECONDS = 1.0
+# The protobuf tags of CoordinatorMessage.prepare_move and of its handover_superstep.
+HANDOVER_PATTERN = re.compile(rb"\x8a\x04.*\x90\x04", re.DOTALL)
 
 
 class DelayingProxy:
     """Forwards connections unchanged. The bytes from the server are delayed while sends_bursts is set."""
 
-    def __init__(self, server_port):
+    def __init__(self, server_port, on_handover=lambda: None):
+        self.on_handover = on_handover
         self.server_port = server_port
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.sends_bursts = False
@@ -42,20 +48,29 @@ class DelayingProxy:
             while source.recv(1, socket.MSG_PEEK):
                 if is_delayed and self.sends_bursts:
                     time.sleep(BURST_INTERVAL_SECONDS)
-                target.sendall(source.recv(1 << 20))
+                content = source.recv(1 << 20)
+                if is_delayed and HANDOVER_PATTERN.search(content):
+                    self.on_handover()
+                target.sendall(content)
             target.shutdown(socket.SHUT_RDWR)
         except OSError:
             target.close()
 
 
+def write_proxied_file(cluster, proxy):
+    port = proxy.listener.getsockname()[1]
+    config = json.load(open(cluster.cluster_file))
+    config["coordinators"][0]["worker_port"] = port
+    path = f"{cluster.directory}/proxied-{port}.json"
+    with open(path, "w") as file:
+        json.dump(config, file)
+    return path
+
+
 def check_promise(is_control):
     with Cluster(coordinator_options=["--heartbeat-timeout-ms", "60000"]) as cluster:
         proxy = DelayingProxy(cluster.config["coordinators"][0]["worker_port"])
-        proxied_config = json.load(open(cluster.cluster_file))
-        proxied_config["coordinators"][0]["worker_port"] = proxy.listener.getsockname()[1]
-        proxied_file = cluster.directory + "/proxied.json"
-        with open(proxied_file, "w") as file:
-            json.dump(proxied_config, file)
+        proxied_file = write_proxied_file(cluster, proxy)
         for index in range(4):
             cluster.start_worker(f"w{index}", cluster_file=proxied_file)
         cluster.wait_for_workers(4)
@@ -77,9 +92,17 @@ def check_promise(is_control):
         job_id = cluster.submit_job("output", run={**run, "min_superstep_ms": 50})
         wait_until(lambda: cluster.get_status(job_id)["superstep"] >= 10, 60, "superstep 10")
 
-        proxy.sends_bursts = True
-        cluster.start_worker("w4")
+        is_joiner_paused = threading.Event()
 
+        def pause_joiner():
+            if not is_joiner_paused.is_set():
+                cluster.send_signal("w4", signal.SIGSTOP)
+                is_joiner_paused.set()
+
+        proxy.sends_bursts = True
+        joiner_proxy = DelayingProxy(proxy.server_port, pause_joiner)
+        cluster.start_worker("w4", cluster_file=write_proxied_file(cluster, joiner_proxy))
+        wait_until(is_joiner_paused.is_set, 120, "the handover to w4")
         wait_until(lambda: cluster.list_events(job_id, "partitions_moved"), 45, "the move to w4", interval_seconds=0.01)
         if is_control:
             time.sleep(4)

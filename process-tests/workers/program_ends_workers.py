@@ -30,7 +30,7 @@ STATEMENTS = {
     "halt": "Runtime.getRuntime().halt(1);",
     "heap_overflow": "for (var list = new java.util.ArrayList<long[]>(); list.add(new long[1 << 20]); ) {}",
     "native_crash": "MemorySegment.ofAddress(8).reinterpret(8).set(ValueLayout.JAVA_LONG, 0, 1);",
-    "without_restart": "Runtime.getRuntime().halt(1);",
+    "without_restart": "System.exit(1);",
 }
 MOUNT_SCRIPT = 'mount --bind "$1" "$2" && shift 2 && LORVIK_WORKER_JAVA_OPTIONS=-Xmx512m exec "$@"'
 
@@ -38,7 +38,8 @@ MOUNT_SCRIPT = 'mount --bind "$1" "$2" && shift 2 && LORVIK_WORKER_JAVA_OPTIONS=
 class HiddenDirectoryCluster(Cluster):
     def start_worker(self, worker_id):
         directories = [self.directory / "hidden", self.directory / "data"]
-        directories[0].mkdir(exist_ok=True)
+        for directory in directories:
+            directory.mkdir(exist_ok=True)
         prefix = ["unshare", "--mount", "sh", "-c", MOUNT_SCRIPT, "sh", *directories]
         self.start_process(worker_id, "worker", self.worker_options, prefix, directory_name=f"worker {worker_id}")
 

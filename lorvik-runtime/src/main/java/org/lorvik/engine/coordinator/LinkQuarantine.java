@@ -88,12 +88,16 @@ final class LinkQuarantine {
     }
   }
 
-  /** Lists the links with the leader and the owners, or with all usable workers without owners. */
+  /**
+   * Lists the links with the leader and the owners, or with all workers without owners.
+   * Disconnected peers count, but quarantined and draining ones do not.
+   */
   private List<Link> listRequiredLinks(long incarnation) {
     List<Long> peers =
-        membership.getUsableWorkers().stream()
+        membership.getLiveWorkers().stream()
             .filter(peer -> !containsWorker(peer.getId()))
             .map(WorkerInfo::getIncarnation)
+            .filter(peer -> !cluster.isDraining(peer))
             .toList();
     List<Long> owners = peers.stream().filter(cluster::ownsShards).toList();
     List<Link> links = new ArrayList<>(List.of(new Link(incarnation, Link.LEADER)));

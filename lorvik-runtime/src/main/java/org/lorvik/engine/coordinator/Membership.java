@@ -93,6 +93,12 @@ final class Membership {
     this.peerLinks = new PeerLinkMonitor(context, cluster, this);
     this.leaderLinks = new LeaderLinkMonitor(context, cluster, network, this);
     this.lastTickMillis = context.getNowMillis();
+    long startMillis = lastTickMillis;
+    // A predecessor that yielded could not reach most workers, which a firewall may still reject.
+    BooleanSupplier isRefusalConclusive =
+        cluster.hasLeaderYielded()
+            ? () -> hasResetGraceEnded(startMillis)
+            : () -> context.getNowMillis() - startMillis >= RESET_GRACE_MILLIS;
     for (WorkerInfo worker : cluster.getWorkers().values()) {
       // Workers need up to one timeout to notice that the leader has changed.
       Member member =
@@ -103,7 +109,7 @@ final class Membership {
               lastTickMillis + context.getConfig().heartbeatTimeoutMillis());
       members.put(worker.getIncarnation(), member);
       hostDetector.addWorker(worker, /* timeoutFactor= */ 1);
-      probeMember(member, () -> true);
+      probeMember(member, isRefusalConclusive);
     }
     context.scheduleCallback(TICK_MILLIS, this::checkHeartbeats);
   }
@@ -537,9 +543,11 @@ final class Membership {
         member.busyDetector.probeIfSilent(silenceMillis, member.connectionId != NO_CONNECTION);
       } else {
         backoff.recordEviction(member.info, now);
+        // A busy process may have been silent for several timeouts.
+        long timeoutCount = (member.earlierSilenceMillis + silenceMillis) / timeout;
         evictWorker(
             member.info.getIncarnation(),
-            "no heartbeat for " + memberLimit + " ms",
+            "no heartbeat for " + Math.max(memberLimit, timeoutCount * timeout) + " ms",
             /* hasExited= */ false);
       }
     }

@@ -20,9 +20,11 @@ import java.nio.file.Path;
 final class ExitHooks {
   private static final String MARKER_VARIABLE = "LORVIK_EXIT_MARKER";
 
+  private final Path markerFile;
   private final MemorySegment markerPath;
 
   private ExitHooks(Path markerFile) {
+    this.markerFile = markerFile;
     this.markerPath = Arena.global().allocateFrom(markerFile.toString());
   }
 
@@ -37,6 +39,11 @@ final class ExitHooks {
       throw new AssertionError(throwable);
     }
     return hooks;
+  }
+
+  /** Precedes exit(3) in a shutdown that closes the connections, since the leader then reads it. */
+  void deleteMarker() {
+    var _ = markerFile.toFile().delete();
   }
 
   /** Keeps the marker at exit(3), which also ends the shutdown after a signal. */

@@ -72,6 +72,9 @@ public final class WorkerProcess implements AutoCloseable {
         .noneMatch(thread -> thread.getName().matches("SIG[A-Z]+ handler"))) {
       LoggerFactory.getLogger(WorkerProcess.class)
           .warn("this worker exits without a signal; a program may have called System.exit");
+      if (exitHooks != null) {
+        exitHooks.deleteMarker();
+      }
       return;
     }
     if (exitHooks != null) {

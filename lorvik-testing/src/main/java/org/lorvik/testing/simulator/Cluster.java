@@ -40,6 +40,8 @@ final class Cluster {
   /** The incarnations that the committed commands have added and not removed. */
   final Set<Long> members = new HashSet<>();
 
+  final List<String> evictionCauses = new ArrayList<>();
+
   /** The incarnations that a committed command has drained. */
   final Set<Long> drainedMembers = new HashSet<>();
 
@@ -187,6 +189,7 @@ final class Cluster {
       drainedMembers.add(command.getDrainWorker());
     } else if (command.hasRemoveWorker()) {
       members.remove(command.getRemoveWorker().getIncarnation());
+      evictionCauses.add(command.getRemoveWorker().getCause());
       new EvictionChecker(this).checkEviction(command.getRemoveWorker());
     } else if (command.hasCommitCheckpoint()) {
       boolean hasBase = command.getCommitCheckpoint().getManifest().hasBase();

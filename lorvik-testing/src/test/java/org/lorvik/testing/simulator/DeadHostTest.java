@@ -95,6 +95,21 @@ class DeadHostTest {
         .isEqualTo(expectedEvictionCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 4000", "40, 32000"})
+  void evictionCauseStatesAppliedTimeout(int busySeconds, int expectedMillis) {
+    List<String> causes = new ArrayList<>();
+    Consumer<Cluster> fault =
+        cluster -> {
+          cluster.countEvent(Fault.PAUSE_WORKER.name());
+          cluster.workers.getFirst().process.starveProcess(busySeconds * SECOND);
+          cluster.workers.getFirst().process.pauseProcess(40 * SECOND);
+          cluster.queue.scheduleEvent(33 * SECOND, () -> causes.addAll(cluster.evictionCauses));
+        };
+    assertThat(countEvictions(/* workerCount= */ 3, 34 * SECOND, fault)).isEqualTo(1);
+    assertThat(causes).containsExactly("no heartbeat for " + expectedMillis + " ms");
+  }
+
   @Test
   void linkTimeoutStartsNoEpochWhileOwnerIsSilent() {
     List<Long> epochs = new ArrayList<>();

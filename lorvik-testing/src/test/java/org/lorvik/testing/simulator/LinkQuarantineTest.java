@@ -48,6 +48,24 @@ class LinkQuarantineTest {
   }
 
   @Test
+  void keepsQuarantineWhilePeersHaveNotReconnected() {
+    Consumer<Cluster> faults =
+        cluster -> {
+          List<Long> incarnations = cluster.workers.stream().map(each -> each.incarnation).toList();
+          partitionWorkers(cluster, /* rejectsFrames= */ false);
+          cluster.queue.scheduleEvent(
+              200 * SECOND,
+              () -> {
+                cluster.workers.stream()
+                    .filter(worker -> incarnations.contains(worker.incarnation))
+                    .forEach(worker -> worker.process.pauseProcess(7 * SECOND));
+                cluster.log.replaceLeader(Objects.requireNonNull(cluster.log.findLeader()));
+              });
+        };
+    checkQuarantineUntilRepair(runJob(4, cluster -> runOnceJobIsRunning(cluster, faults)), 2);
+  }
+
+  @Test
   void excludesUnreachableAdoptersInsteadOfFewerOwners() {
     List<Long> owners = new ArrayList<>();
     Cluster result =

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -216,34 +215,39 @@ class MoveTest {
   /**
    * The owners then skip the move's epoch, and still have the shards that it would have dropped.
    */
-  @Test
-  void joinerIsLostBeforeOwnersHaveConfiguredTheMove() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void joinerIsLostBeforeOwnersHaveConfiguredTheMove(int joinerCount) {
     Consumer<Cluster> faults =
         cluster -> {
           List<WorkerNode> owners = List.copyOf(cluster.workers);
-          cluster.addWorker();
-          WorkerNode joiner = cluster.workers.getLast();
-          // The handover times out, so the joiner needs the checkpoint.
-          runAfterEvent(
-              cluster,
-              "handover",
-              () ->
-                  owners.forEach(
-                      owner ->
-                          cluster.links.blockLink(owner.host, joiner.host, 5000 * MILLISECOND)));
+          for (int count = 0; count < joinerCount; count++) {
+            cluster.addWorker();
+            WorkerNode joiner = cluster.workers.getLast();
+            // The handover times out, so the joiner needs the checkpoint.
+            runAfterEvent(
+                cluster,
+                "handover",
+                () ->
+                    owners.forEach(
+                        owner ->
+                            cluster.links.blockLink(owner.host, joiner.host, 5000 * MILLISECOND)));
+            runAfterEvent(cluster, MOVE, joiner::killProcess);
+          }
           runAfterEvent(
               cluster,
               MOVE,
-              () -> {
-                owners.forEach(owner -> owner.process.pauseProcess(200 * MILLISECOND));
-                joiner.killProcess();
-              });
+              () -> owners.forEach(owner -> owner.process.pauseProcess(200 * MILLISECOND)));
         };
 
-    // With some thread counts, one more worker causes no move.
-    assertThat(listSeeds().mapToObj(seed -> runJob(seed, 3, faults)))
-        .anySatisfy(counts -> assertThat(counts).containsKeys(MOVE, "recovery"))
-        .allSatisfy(counts -> assertThat(counts).doesNotContainKey(FALLBACK));
+    List<Map<String, Integer>> results =
+        listSeeds().mapToObj(seed -> runJob(seed, 3, faults)).toList();
+    assertThat(results)
+        .allSatisfy(counts -> assertThat(counts).doesNotContainKeys(FALLBACK, "restarted recovery"))
+        .filteredOn(counts -> counts.containsKey(MOVE))
+        // With some thread counts, one more worker causes no move.
+        .hasSizeGreaterThanOrEqualTo(joinerCount == 1 ? 1 : results.size())
+        .allSatisfy(counts -> assertThat(counts).containsKeys("handover", "recovery"));
   }
 
   /** Injects {@code faults} after the first peer checkpoint, and returns the event counts. */

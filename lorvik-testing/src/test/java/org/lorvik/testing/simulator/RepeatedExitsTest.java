@@ -95,7 +95,7 @@ class RepeatedExitsTest {
                 cluster.taskListener =
                     _ -> {
                       WorkerNode worker = cluster.getComputingWorker();
-                      if (cluster.getEventCount("worker exit") < 4 * FAULT_COUNT) {
+                      if (cluster.queue.getTime() < 80 * SECOND) {
                         cluster.queue.scheduleEvent(0, () -> restartWorker(cluster, worker));
                       }
                     });
@@ -107,14 +107,14 @@ class RepeatedExitsTest {
     List<Long> exitTimes = new ArrayList<>();
     Cluster result =
         runWithFaults(
-            FAULT_COUNT,
+            7,
             0,
             (cluster, owner) -> {
               exitTimes.add(cluster.queue.getTime());
               replaceWorker(cluster, owner);
             });
     assertThat(result.eventCounts).containsKeys("PAUSED after repeated exits", "COMPLETED");
-    assertThat(exitTimes.get(9) - exitTimes.get(8)).isGreaterThan(960 * SECOND);
+    assertThat(exitTimes.get(6) - exitTimes.get(5)).isGreaterThan(120 * SECOND);
   }
 
   @Test
