@@ -40,6 +40,8 @@ final class Cluster {
   /** The incarnations that the committed commands have added and not removed. */
   final Set<Long> members = new HashSet<>();
 
+  final List<String> evictionCauses = new ArrayList<>();
+
   /** The incarnations that a committed command has drained. */
   final Set<Long> drainedMembers = new HashSet<>();
 
@@ -155,7 +157,8 @@ final class Cluster {
 
   void addWorker() {
     if (FIRST_WORKER_HOST + workers.size() < Links.HOST_COUNT) {
-      workers.add(new WorkerNode(this, FIRST_WORKER_HOST + workers.size()));
+      workers.add(
+          new WorkerNode(this, FIRST_WORKER_HOST + workers.size(), /* previousExit= */ null));
     }
   }
 
@@ -189,6 +192,7 @@ final class Cluster {
       drainedMembers.add(command.getDrainWorker());
     } else if (command.hasRemoveWorker()) {
       members.remove(command.getRemoveWorker().getIncarnation());
+      evictionCauses.add(command.getRemoveWorker().getCause());
       new EvictionChecker(this).checkEviction(command.getRemoveWorker());
     } else if (command.hasCommitCheckpoint()) {
       boolean hasBase = command.getCommitCheckpoint().getManifest().hasBase();
@@ -201,7 +205,6 @@ final class Cluster {
       countEvent(command.getTypeCase().name());
     }
     jobs.forEach(job -> job.observeCommand(command));
-    faults.observeCommand(command);
     faults.drawFault(command.hasDecideOutcome() || command.hasStartEpoch() ? 4 : 1);
   }
 
