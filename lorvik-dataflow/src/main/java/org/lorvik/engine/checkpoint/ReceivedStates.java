@@ -61,6 +61,7 @@ public final class ReceivedStates implements StateSource, AutoCloseable {
       long address = state.getAddress();
       for (NativeBuffer chunk : chunks) {
         NativeMemory.copyBytes(chunk.getAddress(), address, chunk.getSize());
+        chunk.verifyContent();
         address += chunk.getSize();
       }
       partition.decodeState(state);

@@ -57,7 +57,7 @@ final class ColumnHistory implements AutoCloseable {
     }
     long size =
         values != null && valuesSuperstep == baseSuperstep
-            ? encodeDifferences(values.getAddress(), target)
+            ? encodeDifferences(values, target)
             : writeKind(Kind.WHOLE, target)
                 + PropertyCodec.encodeColumn(column, count, target + Long.BYTES);
     close();
@@ -66,6 +66,7 @@ final class ColumnHistory implements AutoCloseable {
       values = pool.acquireBuffer((long) count * Long.BYTES);
       valuesSuperstep = superstep;
       NativeMemory.copyBytes(column, values.getAddress(), values.getSize());
+      values.sealContent();
     }
     return size;
   }
@@ -93,8 +94,10 @@ final class ColumnHistory implements AutoCloseable {
     }
   }
 
-  /** Overwrites {@code previous}. */
-  private long encodeDifferences(long previous, long target) {
+  /** Overwrites {@code previousValues}. */
+  private long encodeDifferences(NativeBuffer previousValues, long target) {
+    previousValues.unsealContent();
+    long previous = previousValues.getAddress();
     subtractFromColumn(previous);
     return isZero(previous)
         ? writeKind(Kind.UNCHANGED, target)

@@ -151,6 +151,7 @@ public class Outbox {
     for (MessageList list : getLists()) {
       size += list.decodeMessages(source + size);
     }
+    sealLists();
     return size;
   }
 
@@ -161,6 +162,10 @@ public class Outbox {
 
   protected final void freeLists() {
     getLists().forEach(MessageList::clearMessages);
+  }
+
+  final void sealLists() {
+    getLists().forEach(MessageList::sealMessages);
   }
 
   final long getMaxEncodedSize() {

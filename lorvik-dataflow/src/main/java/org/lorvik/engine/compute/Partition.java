@@ -199,6 +199,7 @@ public final class Partition implements AutoCloseable {
     wasIdle = newResult.computedVertexCount() == 0;
     activeVertexCount = wasIdle ? 0 : countActiveVertices();
     for (Outbox outbox : outboxes) {
+      outbox.sealLists();
       wasIdle = wasIdle && outbox.getFrontierSize() == 0;
     }
     computeCount++;

@@ -12,6 +12,9 @@ public interface ChunkStream {
   /** Adds the chunks for {@code target}. */
   void planChunks(ShardAssignment target, List<Chunk.Builder> chunks);
 
+  /** Verifies the sent messages that have spilled, before the delivery counts as complete. */
+  default void verifyMessages() {}
+
   /** Frees the messages at the end of the delivery. */
   void clearMessages();
 }

@@ -72,6 +72,7 @@ public final class IndexLookup {
 
   /** Moves the messages behind each outbox's messages to indexes. */
   public void applyResponses(IntFunction<NativeBuffer> responses) {
+    outboxes.forEach(outbox -> outbox.getMessages(KeySpace.ID).unsealMessages());
     context.executor.runLoop(
         requests.size(),
         (_, index) -> replaceIds(requests.get(index).messages(), responses.apply(index)));
@@ -79,7 +80,9 @@ public final class IndexLookup {
         outboxes.size(),
         (_, index) -> {
           MessageList list = outboxes.get(index).getMessages(KeySpace.ID);
-          outboxes.get(index).getMessages(KeySpace.INDEX).addRun(list.getRun(0, list.getCount()));
+          MessageList indexList = outboxes.get(index).getMessages(KeySpace.INDEX);
+          indexList.addRun(list.getRun(0, list.getCount()));
+          indexList.sealMessages();
           list.clearMessages();
         });
   }
@@ -92,6 +95,7 @@ public final class IndexLookup {
   }
 
   private void replaceIds(List<MessageRun> messages, NativeBuffer response) {
+    response.verifyContent();
     int idCount = 0;
     for (MessageRun run : messages) {
       for (int index = 0; index < run.count(); ) {

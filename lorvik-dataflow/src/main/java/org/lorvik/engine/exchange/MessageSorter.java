@@ -18,8 +18,11 @@ public final class MessageSorter {
     this.temporary = new MessageList(pool);
   }
 
-  /** Sorts the list and, with a combiner, combines the messages to each key in send order. */
+  /**
+   * Sorts and seals the list and, with a combiner, combines the messages to each key in send order.
+   */
   public void sortMessages(MessageList messages, @Nullable LongBinaryOperator combiner) {
+    messages.unsealMessages();
     MessageList sorted =
         messages.getCount() <= MAX_INSERTION_COUNT
             ? sortByInsertion(messages)
@@ -35,6 +38,7 @@ public final class MessageSorter {
       messages.setMessage(count++, key, value);
     }
     messages.setCount(count);
+    messages.sealMessages();
     temporary.clearMessages();
   }
 

@@ -129,6 +129,7 @@ public final class ShardExchange implements AutoCloseable {
   public void receivePayloads(List<NativeBuffer> payloads) {
     List<Chunk> chunks = payloads.stream().map(Chunk::parsePayload).toList();
     exchanges.forEach(exchange -> exchange.receiveChunks(chunks));
+    payloads.forEach(NativeBuffer::verifyContent);
     payloads.removeIf(
         payload -> {
           boolean hasSlotValues = Chunk.parsePayload(payload).type().hasSlotValues();
@@ -194,6 +195,7 @@ public final class ShardExchange implements AutoCloseable {
       chunks.clear();
     }
     long remoteBytes = transfers.sendChunks();
+    streams.forEach(ChunkStream::verifyMessages);
     streams.forEach(ChunkStream::clearMessages);
     return remoteBytes;
   }

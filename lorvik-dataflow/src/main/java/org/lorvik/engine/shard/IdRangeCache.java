@@ -32,6 +32,7 @@ final class IdRangeCache {
         requests.size(),
         (_, index) -> {
           NativeBuffer request = requests.get(index);
+          request.unsealContent();
           for (long position = 0; position < request.getSize() / Long.BYTES; position++) {
             long id = getLong(request.getAddress(), position);
             IdMap.Range range = Objects.requireNonNull(ranges[idMap.findRange(id)]);

@@ -69,6 +69,7 @@ final class OutputRows implements AutoCloseable {
 
   /** Sorts the rows by id. In a graph in id order, that only orders the payloads. */
   void sortRows() {
+    verifyRows();
     payloads.sort(Comparator.comparingLong(payload -> getLong(getRows(payload, 0).keys(), 0)));
     if (!areIdsAscending()) {
       if (!payloads.isEmpty()) {
@@ -76,6 +77,11 @@ final class OutputRows implements AutoCloseable {
       }
       sortedColumns.forEach(rows -> new MessageSorter(pool).sortMessages(rows, null));
     }
+  }
+
+  void verifyRows() {
+    payloads.forEach(NativeBuffer::verifyContent);
+    sortedColumns.forEach(MessageList::verifyMessages);
   }
 
   private void replacePayloads() {

@@ -49,6 +49,7 @@ final class OutputWriter {
     String name = getFileName(rows.file);
     try (StorageOutput output = new VerifiedOutput(context.storage, directory + "/" + name)) {
       ResultWriter.writeRows(output, names, results, format);
+      rows.verifyRows();
       output.commit();
     }
     return StagedFile.newBuilder()

@@ -70,6 +70,7 @@ public final class UndeliveredMessages {
         targetLists.size(),
         (_, index) -> {
           NativeBuffer list = targetLists.get(index);
+          list.verifyContent();
           for (long position = 1; position < list.getSize() / Long.BYTES; position++) {
             long id = getLong(list.getAddress(), position);
             topologies[context.graph.getIdMap().findRange(id)].findVertexIndex(id);

@@ -17,8 +17,8 @@ final class DateFormats {
   private static final Pattern DATE =
       Pattern.compile(
           ("(?i)((19|20)\\d\\d[-/.]\\d\\d?[-/.]\\d\\d?|\\d\\d?[-/.] ?\\d\\d?[-/.] ?(19|20)\\d\\d"
-               + "|\\d\\d?/\\d\\d?/\\d\\d|\\d\\d\\.\\d\\d\\.\\d\\d|(\\p{L}++,? )?(\\d\\d?[-/."
-               + " ]*+%1$s[-/., ]*+|%1$s\\.? \\d\\d?,? )\\d{2,4})%2$s")
+                  + "|\\d\\d?/\\d\\d?/\\d\\d|\\d\\d\\.\\d\\d\\.\\d\\d|(\\p{L}++,? )?(\\d\\d?[-/."
+                  + " ]*+%1$s[-/., ]*+|%1$s\\.? \\d\\d?,? )\\d{2,4})%2$s")
               .formatted(MONTH_NAME, TIME));
   private static final Pattern COMPACT_DATE =
       Pattern.compile("(19|20)\\d\\d(0[1-9]|1[0-2])[0-3]\\d" + TIME);

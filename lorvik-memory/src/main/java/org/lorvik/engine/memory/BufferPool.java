@@ -21,14 +21,21 @@ public final class BufferPool {
   // The blocks outside the spill file, used or not.
   private final AtomicLong memoryBytes = new AtomicLong();
   private final @Nullable SpillFile spillFile;
+  private final Runnable onDamage;
 
   /** Creates a pool whose requests fail once the memory limit is reached. */
   public BufferPool() {
     this.spillFile = null;
+    this.onDamage = () -> {};
   }
 
-  /** Creates a pool that uses a file of up to {@code maxSpillBytes} when memory is nearly full. */
-  public BufferPool(Path spillPath, long maxSpillBytes) {
+  /**
+   * Creates a pool that uses a file of up to {@code maxSpillBytes} when memory is nearly full.
+   *
+   * @param onDamage runs on any thread that finds a wrong checksum in that file
+   */
+  public BufferPool(Path spillPath, long maxSpillBytes, Runnable onDamage) {
+    this.onDamage = onDamage;
     this.spillFile = new SpillFile(spillPath, maxSpillBytes);
   }
 
@@ -51,25 +58,26 @@ public final class BufferPool {
     synchronized (this) {
       address = getFreeAddresses(capacity).pollLast();
     }
-    return new NativeBuffer(
-        address != null ? address : allocateBlock(capacity), capacity, size, recycler);
+    return address != null
+        ? new NativeBuffer(address, capacity, size, recycler)
+        : allocateBuffer(capacity, size);
   }
 
-  /** Takes a truncated buffer, and returns it or a copy in a smaller block. */
+  /** Takes a truncated buffer, and returns it or a copy in a smaller block, sealed. */
   public NativeBuffer shrinkBuffer(NativeBuffer buffer) {
     if (Math.max(buffer.getSize(), MIN_CAPACITY) * 2 > buffer.getCapacity()) {
-      return buffer;
+      return buffer.sealContent();
     }
     try (buffer) {
       return copyBuffer(buffer);
     }
   }
 
-  /** Returns a new buffer with the same bytes. */
+  /** Returns a new, sealed buffer with the same bytes. */
   public NativeBuffer copyBuffer(NativeBuffer buffer) {
     NativeBuffer copy = acquireBuffer(buffer.getSize());
     NativeMemory.copyBytes(buffer.getAddress(), copy.getAddress(), buffer.getSize());
-    return copy;
+    return copy.sealContent();
   }
 
   /** Frees the buffers that are not in use. */
@@ -109,7 +117,7 @@ public final class BufferPool {
   }
 
   /** Synchronized, so that no other request takes the memory between the check and its use. */
-  private synchronized long allocateBlock(long capacity) {
+  private synchronized NativeBuffer allocateBuffer(long capacity, long size) {
     MemoryOverdraft overdraft = MemoryOverdraft.getEnabled();
     long requiredBytes =
         capacity + (spillFile == null ? 0 : NativeAllocator.getLimitBytes() / RESERVE_DIVISOR);
@@ -126,7 +134,7 @@ public final class BufferPool {
                 ? spillFile.acquireBlock(capacity)
                 : overdraft.trySpillBlock(spillFile, capacity);
         if (address != 0) {
-          return address;
+          return new NativeBuffer(address, capacity, size, recycler).setDamageHandler(onDamage);
         }
       }
     }
@@ -135,7 +143,7 @@ public final class BufferPool {
             ? NativeAllocator.allocateBytes(capacity)
             : overdraft.allocateBytes(capacity);
     memoryBytes.addAndGet(capacity);
-    return address;
+    return new NativeBuffer(address, capacity, size, recycler);
   }
 
   private ArrayDeque<Long> getFreeAddresses(long capacity) {

@@ -6,7 +6,13 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.MemoryLimitException;
 
-/** Uninitialized off-heap bytes with one owner, which must close them after the last access. */
+/**
+ * Uninitialized off-heap bytes with one owner, which must close them after the last access.
+ *
+ * <p>A complete buffer is <i>sealed</i>, after which it must not change. In the spill file, whose
+ * disk may return other bytes, it then has a checksum. With {@link BoundsChecker}, every sealed
+ * buffer has one, so that tests find a write to it.
+ */
 public final class NativeBuffer implements AutoCloseable {
   /** Takes back the block of a closed buffer. */
   interface Recycler {
@@ -25,6 +31,9 @@ public final class NativeBuffer implements AutoCloseable {
   private int referenceCount = 1;
   private long size;
   private boolean closed;
+  private @Nullable Runnable onDamage;
+  private boolean hasChecksum;
+  private int checksum;
 
   NativeBuffer(long address, long capacity, long size, @Nullable Recycler recycler) {
     this(address, capacity, size, recycler, /* parent= */ null);
@@ -94,10 +103,50 @@ public final class NativeBuffer implements AutoCloseable {
   public synchronized NativeBuffer createSlice(long offset, long length) {
     Objects.checkFromIndexSize(offset, length, size);
     referenceCount++;
-    return new NativeBuffer(address + offset, length, length, null, this);
+    NativeBuffer slice = new NativeBuffer(address + offset, length, length, null, this);
+    slice.onDamage = onDamage;
+    return hasChecksum ? slice.sealContent() : slice;
   }
 
+  /** Marks this buffer as spilled. {@code handler} runs on the thread that finds it damaged. */
+  NativeBuffer setDamageHandler(Runnable handler) {
+    onDamage = handler;
+    return this;
+  }
+
+  /** Returns whether {@link #sealContent} has any effect. */
+  public boolean needsChecksum() {
+    return onDamage != null || BoundsChecker.IS_ENABLED;
+  }
+
+  /** Seals this buffer and its later slices, unless it is sealed, and returns it. */
+  public NativeBuffer sealContent() {
+    if (needsChecksum() && !hasChecksum) {
+      checksum = computeChecksum();
+      hasChecksum = true;
+    }
+    return this;
+  }
+
+  /** Runs the damage handler and throws, if this buffer has changed since it was sealed. */
+  public void verifyContent() {
+    if (hasChecksum && computeChecksum() != checksum) {
+      if (onDamage != null) {
+        onDamage.run();
+      }
+      throw new IllegalStateException("wrong checksum of a sealed buffer of " + size + " bytes");
+    }
+  }
+
+  /** Verifies this buffer, and allows changes again. */
+  public void unsealContent() {
+    verifyContent();
+    hasChecksum = false;
+  }
+
+  /** Returns all bytes, after {@link #verifyContent}. */
   public MemorySegment getSegment() {
+    verifyContent();
     return NativeMemory.getSegment(address, size);
   }
 
@@ -106,8 +155,15 @@ public final class NativeBuffer implements AutoCloseable {
     if (closed) {
       throw new IllegalStateException("buffer of " + size + " bytes is already closed");
     }
+    if (BoundsChecker.IS_ENABLED && onDamage == null) {
+      verifyContent();
+    }
     closed = true;
     releaseReference();
+  }
+
+  private int computeChecksum() {
+    return NativeMemory.computeChecksum(NativeMemory.getSegment(address, size));
   }
 
   private synchronized void releaseReference() {

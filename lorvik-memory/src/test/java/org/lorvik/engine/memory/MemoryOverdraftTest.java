@@ -1,12 +1,14 @@
 package org.lorvik.engine.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -43,6 +45,21 @@ class MemoryOverdraftTest {
         assertThat(reports).isNotEmpty();
         assertThat(NativeAllocator.getAllocatedBytes()).isLessThan(NativeAllocator.getLimitBytes());
       }
+    }
+  }
+
+  @Test
+  void reportsDamageInSealedSpilledBufferAndItsSlice() {
+    AtomicInteger damageCount = new AtomicInteger();
+    pool = new BufferPool(directory.resolve("spill"), 8 * MIB, damageCount::incrementAndGet);
+    NativeAllocator.setLimitBytes(initialBytes + 1);
+    try (NativeBuffer buffer = pool.acquireBuffer(MIB).sealContent();
+        NativeBuffer slice = buffer.createSlice(4096, 16)) {
+      buffer.verifyContent();
+      NativeMemory.setByte(slice.getAddress(), 15, (byte) 1);
+      assertThatIllegalStateException().isThrownBy(buffer::getSegment);
+      assertThatIllegalStateException().isThrownBy(slice::unsealContent);
+      assertThat(damageCount).hasValue(2);
     }
   }
 
@@ -104,7 +121,7 @@ class MemoryOverdraftTest {
   void concurrentRequestsSpillWithoutReport() throws InterruptedException {
     int threadCount = 4;
     AtomicInteger reportCount = new AtomicInteger();
-    pool = new BufferPool(directory.resolve("spill"), 64 * MIB);
+    pool = new BufferPool(directory.resolve("spill"), 64 * MIB, () -> {});
     long blockBytes = BufferPool.roundCapacity(initialBytes + MIB);
     NativeAllocator.setLimitBytes(initialBytes + blockBytes * 7 / 5);
     MemoryOverdraft.setEnabled(
@@ -126,7 +143,7 @@ class MemoryOverdraftTest {
   }
 
   private void enableOverdraft(String spillName) {
-    pool = new BufferPool(directory.resolve(spillName), 8 * MIB);
+    pool = new BufferPool(directory.resolve(spillName), 8 * MIB, () -> {});
     NativeAllocator.setLimitBytes(initialBytes + 4 * MIB);
     MemoryOverdraft.setEnabled(new MemoryOverdraft(pool, reports::add, reports::add));
   }

@@ -261,7 +261,7 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   }
 
   /** The state may be inconsistent, and the cluster recovers from a crash. */
-  private static void haltProcess(Throwable failure) {
+  public static void haltProcess(Throwable failure) {
     try {
       LoggerFactory.getLogger(EventThread.class).error("halting the process", failure);
     } finally {

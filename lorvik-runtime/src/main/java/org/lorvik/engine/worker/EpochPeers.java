@@ -219,7 +219,7 @@ final class EpochPeers {
                 targetShard,
                 chunkIndex,
                 shardCount,
-                payload));
+                payload.sealContent()));
   }
 
   /** Gives each owner its index, and returns each one's lowest shard id. */

@@ -40,7 +40,8 @@ final class RoundOutput implements PayloadSink, AutoCloseable {
     boolean isBatched = !peers.isOwn(target) && peers.shouldBatch(payload.getSize());
     addEntry(
         peers.getFirstHop(owner),
-        new BatchEntry(sourceShard, target.getId(), chunkIndex, isBatched ? payload : null));
+        new BatchEntry(
+            sourceShard, target.getId(), chunkIndex, isBatched ? payload.sealContent() : null));
     if (!isBatched) {
       peers.sendFrame(
           owner,

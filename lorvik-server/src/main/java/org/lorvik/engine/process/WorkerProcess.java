@@ -96,7 +96,15 @@ public final class WorkerProcess implements AutoCloseable {
     workerDirectory.acquireDirectory(resources);
     NativeAllocator.setLimitBytes(options.memoryBytes());
     long logBudgetBytes = options.logBudgetBytes();
-    BufferPool bufferPool = new BufferPool(workerDirectory.getSpillPath(), logBudgetBytes);
+    Path spillPath = workerDirectory.getSpillPath();
+    BufferPool bufferPool =
+        new BufferPool(
+            spillPath,
+            logBudgetBytes,
+            () ->
+                EventThread.haltProcess(
+                    new IOException(
+                        "wrong checksum in the spill file " + spillPath + "; check its disk")));
     resources.addResource(bufferPool::freeUnusedBuffers);
     BufferPool.setProcessPool(bufferPool);
     SnappyLibrary.loadLibrary();

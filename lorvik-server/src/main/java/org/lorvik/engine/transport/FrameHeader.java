@@ -38,10 +38,12 @@ final class FrameHeader {
     return TrailingChecksum.appendChecksum(output, startIndex);
   }
 
-  /** Throws unless the filled payload of {@code frame} has the checksum in {@code header}. */
+  /**
+   * Seals the filled payload of {@code frame}, and throws unless {@code header} has its checksum.
+   */
   static void verifyPayload(ByteBuf header, Frame frame) {
     if (header.getInt(PAYLOAD_CHECKSUM_OFFSET)
-        != NativeMemory.computeChecksum(frame.payload().getSegment())) {
+        != NativeMemory.computeChecksum(frame.payload().sealContent().getSegment())) {
       throw new CorruptedFrameException("wrong checksum of a frame's payload");
     }
   }

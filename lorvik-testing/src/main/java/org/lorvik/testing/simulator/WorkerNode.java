@@ -306,7 +306,7 @@ final class WorkerNode implements WorkerNetwork {
     NativeBuffer payload = pool.acquireBuffer(content.length);
     payload.getSegment().copyFrom(MemorySegment.ofArray(content));
     receivedBlocks.addFrame(frame);
-    worker.onFrame(frame.withPayload(payload));
+    worker.onFrame(frame.withPayload(payload.sealContent()));
     if (frame.kind() == Frame.Kind.RELAY_BATCH) {
       cluster.countEvent("relayed frame");
     } else if (frame.kind() == Frame.Kind.BLOCK_MISSING

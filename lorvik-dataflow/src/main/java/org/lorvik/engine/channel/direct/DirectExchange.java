@@ -181,6 +181,7 @@ public class DirectExchange implements ChannelExchange {
       // An epoch change can repeat the encoding before the messages were consumed.
       localLists[partitionIndex].clearMessages();
       expandValues(threadIndex, outbox, isDense, localLists[partitionIndex], expanded);
+      localLists[partitionIndex].sealMessages();
     }
     // Sorting an outbox again changes nothing, so a checkpoint may hold it in either order.
     MessageSorter sorter = context.sorters[threadIndex];

@@ -57,6 +57,7 @@ public final class MessageStream implements ChunkStream {
     if (list.getCount() == 0) {
       return;
     }
+    list.sealMessages();
     lists[listIndex] = list;
     hasMessages = true;
     if (segment != null) {
@@ -97,6 +98,16 @@ public final class MessageStream implements ChunkStream {
     }
     for (List<MessageRun> group : MessageRun.groupRuns(runs, MAX_CHUNK_COUNT)) {
       chunks.add(planChunk(group, (int) MessageRun.sumCounts(group)));
+    }
+  }
+
+  @Override
+  public void verifyMessages() {
+    for (int index = 0; hasMessages && index < lists.length; index++) {
+      MessageList list = lists[index];
+      if (list != null) {
+        list.verifyMessages();
+      }
     }
   }
 

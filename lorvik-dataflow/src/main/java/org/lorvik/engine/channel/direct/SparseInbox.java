@@ -52,6 +52,9 @@ final class SparseInbox {
       lists[partitionIndex].setCount(total);
     }
     scanChunks(chunks, positions, true);
+    for (MessageList list : lists) {
+      list.sealMessages();
+    }
   }
 
   void markReceivers(BitSet partitionIndexes) {
@@ -65,6 +68,7 @@ final class SparseInbox {
   /** Adds a partition's messages, keyed by dense index, to {@code runs}. Called once. */
   void addRun(int partitionIndex, PartitionTopology topology, List<MessageRun> runs) {
     MessageList list = lists[partitionIndex];
+    list.unsealMessages();
     if (keySpace == KeySpace.ID) {
       // Messages to one vertex are often consecutive.
       for (int index = 0; index < list.getCount(); ) {

@@ -14,12 +14,19 @@ import org.lorvik.engine.memory.ColumnCodec;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.ScratchBuffer;
 
-/** Point-to-point messages as two off-heap columns: target keys and values. Empty until used. */
+/**
+ * Point-to-point messages as two off-heap columns: target keys and values. Empty until used.
+ *
+ * <p>A list that waits for its reader is sealed like a {@link NativeBuffer}. Its messages must then
+ * not be overwritten until {@link #unsealMessages} or {@link #setCount}.
+ */
 public final class MessageList {
   private static final int MAX_COUNT = 1 << 27;
 
   private final BufferPool pool;
   private @Nullable NativeBuffer buffer;
+  // Slices of both columns, if they have checksums.
+  private List<NativeBuffer> sealedColumns = List.of();
   private long keys;
   private long values;
   private int capacity;
@@ -63,6 +70,7 @@ public final class MessageList {
 
   /** Truncates the list, or extends it with undefined messages. */
   public void setCount(long newCount) {
+    unsealMessages();
     if (newCount > capacity) {
       growCapacity(newCount);
     }
@@ -74,9 +82,31 @@ public final class MessageList {
     return new MessageRun(keys, values, count).getSlice(start, end);
   }
 
-  /** Adds a view of the whole list to {@code runs}, unless it is empty. */
+  public void sealMessages() {
+    if (buffer != null && buffer.needsChecksum()) {
+      unsealMessages();
+      long size = (long) count * Long.BYTES;
+      sealedColumns =
+          List.of(
+              buffer.createSlice(0, size).sealContent(),
+              buffer.createSlice(values - keys, size).sealContent());
+    }
+  }
+
+  public void verifyMessages() {
+    sealedColumns.forEach(NativeBuffer::verifyContent);
+  }
+
+  /** Verifies the messages, and allows changes again. */
+  public void unsealMessages() {
+    verifyMessages();
+    dropChecksums();
+  }
+
+  /** Adds a verified view of the whole list to {@code runs}, unless it is empty. */
   public void addViewTo(List<MessageRun> runs) {
     if (count > 0) {
+      verifyMessages();
       runs.add(getRun(0, count));
     }
   }
@@ -92,6 +122,7 @@ public final class MessageList {
 
   /** Writes the count and both packed columns, and returns the number of bytes. */
   public long encodeMessages(long target) {
+    verifyMessages();
     setLong(target, 0, count);
     long size = Long.BYTES;
     size += ColumnCodec.encodeColumn(keys, count, 0, target + size);
@@ -127,6 +158,7 @@ public final class MessageList {
   /** Removes all messages and returns the memory to the pool. */
   public void clearMessages() {
     if (buffer != null) {
+      dropChecksums();
       buffer.close();
       buffer = null;
     }
@@ -149,7 +181,13 @@ public final class MessageList {
     return size + ColumnCodec.decodeColumn(source + size, target.count(), 0, target.values());
   }
 
+  private void dropChecksums() {
+    sealedColumns.forEach(NativeBuffer::close);
+    sealedColumns = List.of();
+  }
+
   private void growCapacity(long minCapacity) {
+    unsealMessages();
     if (minCapacity > MAX_COUNT) {
       throw new JobFailedException(
           "a partition has more than %d point-to-point messages, or 8-byte words of bytes messages, on one channel in one superstep; use more partitions"
