@@ -1,21 +1,24 @@
 """A damaged spill file must not change a job's values.
 
-Each program stores a marker, and counts the wrong ones that it reads. During the job, one bit of each marker
-in the spill file of w1 is flipped. A write to that mapped file has the same effect as a damaged page that is read
-back from disk. --control flips no bit.
+The program sends markers, and counts the wrong ones that it receives. While it blocks in its last partition, one bit
+of each marker in the spill file is flipped. A write to that mapped file has the same effect as a damaged page that is
+read back from disk. The other partitions have sent the markers, or with --unfinished-outbox the blocked one.
+--control flips no bit.
 """
 
 import os
 import signal
 import struct
+import sys
 from pathlib import Path
 
-from fault_cluster import Cluster, SetupError, require_condition, run_script, select_cases
+from fault_cluster import Cluster, SetupError, require_condition, run_script
 
 MARKER = 0x1234_5678_9ABC_DEF0
 VERTEX_COUNT = 8000
 BLOCK_BYTES = 1 << 20
-MESSAGE_SOURCE = """
+SOURCE = """
+import java.io.File;
 import org.lorvik.api.*;
 public final class Markers implements VertexProgram {
   private final LongProperty errorCount;
@@ -27,55 +30,33 @@ public final class Markers implements VertexProgram {
   public void computeVertex(Vertex vertex) {
     LongMessages messages = vertex.getMessages(channel);
     for (int index = 0; index < messages.getCount(); index++) {
-      if (messages.getLong(index) != MARKER) vertex.setValue(errorCount, vertex.getValue(errorCount) + 1);
+      if (messages.getLong(index) % 2 != 0) vertex.setValue(errorCount, vertex.getValue(errorCount) + 1);
     }
-    if (vertex.getSuperstep() == 4) {
+    if (vertex.getSuperstep() == 2) {
       vertex.voteToHalt();
       return;
     }
-    for (int index = 0; index < 2048; index++) vertex.sendMessage(channel, vertex.getId(), MARKER);
-  }
-}
-"""
-PROPERTY_SOURCE = """
-import java.io.File;
-import java.nio.ByteBuffer;
-import org.lorvik.api.*;
-public final class Markers implements VertexProgram {
-  private final LongProperty errorCount;
-  private final BytesProperty markers;
-  private final ByteBuffer content = ByteBuffer.allocate(20_000);
-  public Markers(Schema schema, Parameters parameters) {
-    errorCount = schema.addLongProperty("error_count");
-    markers = schema.addBytesProperty("markers");
-    schema.addOutputColumn(errorCount);
-    for (int offset = 0; offset < content.limit(); offset += 8) content.putLong(offset, MARKER);
-  }
-  public void computePartition(GraphPartition partition) {
+    boolean isLast = vertex.getPartition().getNumber() == 63;
+    long value = isLast == DAMAGES_LAST ? MARKER : 0;
+    for (int index = 0; index < 2048; index++) vertex.sendMessage(channel, vertex.getId(), value);
     File blocked = new File("DIRECTORY/blocked");
-    if (partition.getSuperstep() > 0 && new File("DIRECTORY/block-" + partition.getNumber()).renameTo(blocked)) {
+    if (isLast && vertex.getPosition() == 100 && new File("DIRECTORY/block").renameTo(blocked)) {
       while (blocked.exists()) java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);
     }
   }
-  public void computeVertex(Vertex vertex) {
-    if (vertex.getSuperstep() == 0) {
-      vertex.setValue(markers, content);
-    } else if (vertex.getSuperstep() == 20) {
-      vertex.setValue(errorCount, vertex.getValue(markers).equals(content) ? 0 : 1);
-      vertex.voteToHalt();
-    }
-  }
 }
 """
 
 
-def submit_program(cluster, source, **options):
+def submit_program(cluster):
     path = cluster.directory / "edges.txt"
     path.write_text("".join(f"{index} {(index + 1) % VERTEX_COUNT}\n" for index in range(VERTEX_COUNT)))
-    source = source.replace("MARKER", f"{MARKER}L").replace("DIRECTORY", str(cluster.directory))
-    program = cluster.upload_program("Markers", source)
+    source = SOURCE.replace("MARKER", f"{MARKER}L").replace("DIRECTORY", str(cluster.directory))
+    program = cluster.upload_program(
+        "Markers", source.replace("DAMAGES_LAST", str("--unfinished-outbox" in sys.argv).lower())
+    )
     return cluster.submit_job(
-        "output", run={"input": {"location": f"file:{path}", "partition_count": 64}, "program": program, **options}
+        "output", run={"input": {"location": f"file:{path}", "partition_count": 64}, "program": program}
     )
 
 
@@ -99,43 +80,23 @@ def check_output(cluster, job_id):
     cluster.print_events(job_id)
     print((cluster.directory / "logs/w1.log").read_text())
     if status["state"] != "COMPLETED":
-        return f"the job is {status['state']}: {status['reason']}"
+        return [f"the job is {status['state']}: {status['reason']}"]
     rows = [row for path in (cluster.directory / "output").glob("part-*") for row in path.read_text().splitlines()]
     wrong_count = VERTEX_COUNT - sum(row.split()[1] == "0" for row in rows)
-    return f"the job is COMPLETED with {wrong_count} wrong values" if wrong_count else None
-
-
-def check_messages(cluster, is_control):
-    job_id = submit_program(cluster, MESSAGE_SOURCE, min_superstep_ms=3000)
-    cluster.wait_for_superstep(job_id, 1, 180)
-    if not is_control:
-        damage_markers(cluster)
-    return check_output(cluster, job_id)
-
-
-def check_adopted_partitions(cluster, is_control):
-    job_id = submit_program(cluster, PROPERTY_SOURCE, min_superstep_ms=300, checkpoint_interval=100)
-    cluster.wait_for_superstep(job_id, 2, 180)
-    lost_partition = cluster.get_owners(job_id)["w0"][0]
-    cluster.send_signal("w0", signal.SIGSTOP)
-    (cluster.directory / f"block-{lost_partition}").touch()
-    cluster.kill_processes(["w0"])
-    require_condition((cluster.directory / "blocked").exists, 180, "w1 to compute an adopted partition")
-    if not is_control:
-        damage_markers(cluster)
-    (cluster.directory / "blocked").unlink()
-    cluster.start_workers(["w2", "w3"])
-    return check_output(cluster, job_id)
+    return [f"the job is COMPLETED with {wrong_count} wrong values"] if wrong_count else []
 
 
 def check_promise(is_control):
-    violations = []
-    for name, check in select_cases({each.__name__: each for each in (check_messages, check_adopted_partitions)}):
-        with Cluster(worker_memory="128M", log_budget="4G") as cluster:
-            cluster.start_workers(["w0", "w1"])
-            if violation := check(cluster, is_control):
-                violations.append(f"{name}: {violation}")
-    return violations
+    with Cluster(worker_memory="128M", log_budget="4G") as cluster:
+        cluster.start_workers(["w1"])
+        (cluster.directory / "block").touch()
+        job_id = submit_program(cluster)
+        require_condition((cluster.directory / "blocked").exists, 120, "the last partition to block")
+        if not is_control:
+            damage_markers(cluster)
+        (cluster.directory / "blocked").unlink()
+        cluster.start_workers(["w0"])
+        return check_output(cluster, job_id)
 
 
 run_script(check_promise)

@@ -1,11 +1,26 @@
 package org.lorvik.engine.protocol;
 
+import org.lorvik.engine.proto.Progress;
+import org.lorvik.engine.proto.WorkerMessage;
+
 /** The size limit of a control message. A receiver closes its connection on a larger one. */
 public final class MessageLimit {
   /** A 64 MiB message, plus the overhead of the Raft request that may contain it. */
   public static final int MAX_BYTES = 72 << 20;
 
   private MessageLimit() {}
+
+  /**
+   * Returns whether a worker may send {@code message}. Its reports may exceed the limit, and are then sent in parts, because it may have adopted partitions. The first superstep reports on every partition, so the leader has already held as many bytes.
+   */
+  public static boolean allowsMessage(WorkerMessage message) {
+    if (message.getSerializedSize() <= MAX_BYTES) {
+      return true;
+    }
+    Progress progress = message.hasSynced() ? message.getSynced() : message.getSuperstepDone();
+    return progress.getReportsCount() > 0
+        && progress.getReportsList().stream().allMatch(report -> report.getSuperstep() > 0 || report.getSerializedSize() <= MAX_BYTES);
+  }
 
   /** Returns the reason of the job that fails because {@code sender} cannot send a message. */
   public static String describeExcess(String sender, Enum<?> type, int byteCount) {

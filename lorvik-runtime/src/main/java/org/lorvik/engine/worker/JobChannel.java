@@ -69,7 +69,7 @@ final class JobChannel {
   void sendMessage(WorkerMessage.Builder message) {
     if (!isClosed) {
       WorkerMessage built = message.setJobNumber(jobNumber).build();
-      if (built.getSerializedSize() > MessageLimit.MAX_BYTES) {
+      if (!MessageLimit.allowsMessage(built)) {
         built =
             WorkerMessage.newBuilder()
                 .setJobNumber(jobNumber)
