@@ -6,6 +6,8 @@ import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.lorvik.api.Schema;
 import org.lorvik.engine.memory.ColumnCodec;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
@@ -77,15 +79,18 @@ final class BytesColumn implements AutoCloseable {
     return lengthsSize + copyValues(target + lengthsSize);
   }
 
-  /** Reverses {@link #encodeValues}, and returns the number of bytes. */
-  long decodeValues(long source) {
-    int lengthsSize = ColumnCodec.decodeColumn(source, vertexCount, 0, lengths);
+  /** Reverses {@link #encodeValues}. */
+  void decodeValues(StateInput input) {
+    input.readColumn(vertexCount, 0, lengths);
+    for (int vertex = 0; vertex < vertexCount; vertex++) {
+      Objects.checkIndex(getLong(lengths, vertex), Schema.MAX_BYTES_LENGTH + 1L);
+    }
     assignOffsets();
     liveWordCount = usedWordCount;
     long size = liveWordCount * Long.BYTES;
+    long words = input.readBytes(size);
     replaceArena(NativeBuffer.allocate(size));
-    copyBytes(source + lengthsSize, arena.getAddress(), size);
-    return lengthsSize + size;
+    copyBytes(words, arena.getAddress(), size);
   }
 
   @Override

@@ -71,19 +71,14 @@ final class ColumnHistory implements AutoCloseable {
     return size;
   }
 
-  /** Applies an encoded column to the values of its base, and returns the encoded size. */
-  long decodeColumn(long source, BufferPool pool) {
-    long data = source + Long.BYTES;
-    return Long.BYTES
-        + switch (Kind.values()[(int) getLong(source, 0)]) {
-          case UNCHANGED -> 0;
-          case ZERO -> {
-            NativeMemory.fillLongs(column, count, 0);
-            yield 0;
-          }
-          case WHOLE -> PropertyCodec.decodeColumn(data, count, column);
-          case DIFFERENCES -> decodeDifferences(data, pool);
-        };
+  /** Applies an encoded column to the values of its base. */
+  void decodeColumn(StateInput input, BufferPool pool) {
+    switch (Kind.values()[(int) input.readLong()]) {
+      case UNCHANGED -> {}
+      case ZERO -> NativeMemory.fillLongs(column, count, 0);
+      case WHOLE -> input.readProperty(count, column);
+      case DIFFERENCES -> decodeDifferences(input, pool);
+    }
   }
 
   @Override
@@ -105,11 +100,10 @@ final class ColumnHistory implements AutoCloseable {
             + ColumnCodec.encodeColumn(previous, count, 0, target + Long.BYTES);
   }
 
-  private long decodeDifferences(long source, BufferPool pool) {
+  private void decodeDifferences(StateInput input, BufferPool pool) {
     try (NativeBuffer differences = pool.acquireBuffer((long) count * Long.BYTES)) {
-      int size = ColumnCodec.decodeColumn(source, count, 0, differences.getAddress());
+      input.readColumn(count, 0, differences.getAddress());
       addToColumn(differences.getAddress());
-      return size;
     }
   }
 

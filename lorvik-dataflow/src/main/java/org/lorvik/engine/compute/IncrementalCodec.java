@@ -1,6 +1,5 @@
 package org.lorvik.engine.compute;
 
-import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.List;
@@ -62,15 +61,14 @@ public final class IncrementalCodec {
   /** Restores a new partition from a chain's states, the oldest first. */
   public void decodeStates(List<NativeBuffer> states) {
     for (NativeBuffer state : states) {
-      long source = state.getAddress() + getLong(state.getAddress(), 0);
-      for (ColumnHistory column : columns) {
-        source += column.decodeColumn(source, pool);
-      }
+      StateInput input = new StateInput(state);
+      input.readBytes(input.readLong() - Long.BYTES);
+      columns.forEach(column -> column.decodeColumn(input, pool));
     }
+    StateInput input = new StateInput(states.getLast());
+    input.readLong();
     try (NativeBuffer bitmap = acquireBitmap()) {
-      partition
-          .createCodec()
-          .decodeRemainder(states.getLast().getAddress() + Long.BYTES, createValuesCodec(bitmap));
+      partition.createCodec().decodeRemainder(input, createValuesCodec(bitmap));
     }
   }
 

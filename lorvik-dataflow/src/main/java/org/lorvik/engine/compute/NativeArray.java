@@ -149,11 +149,12 @@ abstract sealed class NativeArray implements NumberArray, AutoCloseable {
     return getEncodedSize();
   }
 
-  /** Reverses {@link #encodeValues}, and returns the number of bytes. */
-  final long decodeValues(long source) {
-    setLength((int) NativeMemory.getLong(source, 0));
-    NativeMemory.copyBytes(source + Long.BYTES, address, length * elementBytes);
-    return getEncodedSize();
+  /** Reverses {@link #encodeValues}. */
+  final void decodeValues(StateInput input) {
+    int newLength = Math.toIntExact(input.readLong());
+    long elements = input.readBytes(newLength * elementBytes);
+    setLength(newLength);
+    NativeMemory.copyBytes(elements, address, length * elementBytes);
   }
 
   /** A program that keeps the array then gets exceptions, and never reads freed memory. */

@@ -1,9 +1,9 @@
 package org.lorvik.engine.compute;
 
-import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.message.KeySpace;
@@ -130,9 +130,7 @@ public class Outbox {
   }
 
   /** Reverses {@link #encodeValues}, after the frontier size was restored. */
-  protected long decodeValues(long source, OutboxValuesCodec valuesCodec) {
-    return 0;
-  }
+  protected void decodeValues(StateInput input, OutboxValuesCodec valuesCodec) {}
 
   /** Writes the frontier size, the subclass's state and the lists. Returns the number of bytes. */
   final long encodeState(long target, OutboxValuesCodec valuesCodec) {
@@ -144,15 +142,15 @@ public class Outbox {
     return size;
   }
 
-  /** Reverses {@link #encodeState}, and returns the number of bytes. */
-  protected long decodeState(long source, OutboxValuesCodec valuesCodec) {
-    frontierSize = getLong(source, 0);
-    long size = Long.BYTES + decodeValues(source + Long.BYTES, valuesCodec);
-    for (MessageList list : getLists()) {
-      size += list.decodeMessages(source + size);
-    }
+  /** Reverses {@link #encodeState}. */
+  protected void decodeState(StateInput input, OutboxValuesCodec valuesCodec) {
+    frontierSize = input.readLong();
+    decodeValues(input, valuesCodec);
+    getLists().forEach(input::readMessages);
+    // These keys become offsets in the partition's columns.
+    checkKeys(senderList, 0);
+    checkKeys(localMessages, topology.getFirstVertexIndex());
     sealLists();
-    return size;
   }
 
   /** Called when the partition closes. */
@@ -184,6 +182,12 @@ public class Outbox {
   final void addMessage(KeySpace keySpace, long key, long bits) {
     boolean isLocal = keySpace == KeySpace.INDEX && topology.containsIndex(key);
     (isLocal ? localMessages : getMessages(keySpace)).addMessage(key, bits);
+  }
+
+  private void checkKeys(MessageList list, long firstKey) {
+    for (int index = 0; index < list.getCount(); index++) {
+      Objects.checkIndex(list.getKey(index) - firstKey, topology.getVertexCount());
+    }
   }
 
   private List<MessageList> getLists() {

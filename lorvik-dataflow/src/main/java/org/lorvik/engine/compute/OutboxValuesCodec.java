@@ -63,21 +63,20 @@ public final class OutboxValuesCodec {
   }
 
   /** Reverses {@link #encodeValues}, after the properties were restored. */
-  public long decodeValues(long source, long absentBits, long values) {
-    long property = version == 1 ? NO_PROPERTY : getLong(source, 0);
-    long data = version == 1 ? source : source + Long.BYTES;
+  public void decodeValues(StateInput input, long absentBits, long values) {
+    long property = version == 1 ? NO_PROPERTY : input.readLong();
     if (property == NO_PROPERTY) {
-      return data
-          + (hasColumns ? ColumnCodec.decodeColumn(data, vertexCount, absentBits, values) : 0)
-          - source;
+      if (hasColumns) {
+        input.readColumn(vertexCount, absentBits, values);
+      }
+      return;
     }
-    int bitmapSize = ColumnCodec.decodeColumn(data, wordCount, 0, bitmap);
+    input.readBitmap(vertexCount, bitmap);
     long column = properties[(int) property];
     for (int vertex = 0; vertex < vertexCount; vertex++) {
       boolean isAbsent = (getLong(bitmap, vertex >>> 6) >>> vertex & 1) != 0;
       setLong(values, vertex, isAbsent ? absentBits : getLong(column, vertex));
     }
-    return data + bitmapSize - source;
   }
 
   /** Returns whether every present value equals that in {@code column}, and fills the bitmap. */

@@ -37,7 +37,7 @@ public final class PartitionCodec {
 
   /** Returns whether a state of the current version needs the properties of its base. */
   public static boolean isDifferential(NativeBuffer state) {
-    return getLong(state.getAddress(), 0) != 0;
+    return new StateInput(state).readLong() != 0;
   }
 
   /** Packs the changes after {@code baseSuperstep} if they are few, or else the whole state. */
@@ -72,57 +72,47 @@ public final class PartitionCodec {
    * #decodeProperties} of its base must precede this.
    */
   public void decodeState(NativeBuffer state, int version) {
-    long source = state.getAddress() + decodeProperties(state, version);
+    StateInput input = new StateInput(state);
+    readProperties(input, version);
     try (NativeBuffer scratch = acquireLongs(partition.getWordCount())) {
-      decodeRemainder(source, createValuesCodec(scratch.getAddress(), version));
+      decodeRemainder(input, createValuesCodec(scratch.getAddress(), version));
     }
   }
 
   /** Reverses {@link #encodeRemainder}. */
-  void decodeRemainder(long start, OutboxValuesCodec valuesCodec) {
-    long source =
-        start
-            + ColumnCodec.decodeColumn(
-                start, partition.getWordCount(), 0, partition.getActiveBitsAddress());
-    for (BytesColumn column : partition.getBytesColumns()) {
-      source += column.decodeValues(source);
-    }
-    for (NativeArray array : partition.getArrays()) {
-      source += array.decodeValues(source);
-    }
-    for (Outbox outbox : partition.getOutboxes()) {
-      source += outbox.decodeState(source, valuesCodec);
-    }
+  void decodeRemainder(StateInput input, OutboxValuesCodec valuesCodec) {
+    input.readBitmap(vertexCount, partition.getActiveBitsAddress());
+    partition.getBytesColumns().forEach(column -> column.decodeValues(input));
+    partition.getArrays().forEach(array -> array.decodeValues(input));
+    partition.getOutboxes().forEach(outbox -> outbox.decodeState(input, valuesCodec));
     partition.updateActiveVertexCount();
   }
 
-  /** Restores only the numeric properties, and returns their encoded size. */
-  public long decodeProperties(NativeBuffer state, int version) {
-    if (version > 1 && isDifferential(state)) {
-      return decodeChanges(state.getAddress() + Long.BYTES) - state.getAddress();
-    }
-    long source = state.getAddress() + (version == 1 ? 0 : Long.BYTES);
-    for (long column : partition.getPropertyAddresses()) {
-      source +=
-          version == 1
-              ? ColumnCodec.decodeColumn(source, vertexCount, 0, column)
-              : PropertyCodec.decodeColumn(source, vertexCount, column);
-    }
-    return source - state.getAddress();
+  /** Restores only the numeric properties. */
+  public void decodeProperties(NativeBuffer state, int version) {
+    readProperties(new StateInput(state), version);
   }
 
-  /** Returns the address after the properties. */
-  private long decodeChanges(long start) {
+  private void readProperties(StateInput input, int version) {
+    if (version > 1 && input.readLong() != 0) {
+      decodeChanges(input);
+      return;
+    }
+    for (long column : partition.getPropertyAddresses()) {
+      input.readColumn(vertexCount, version == 1 ? 0 : input.readLong(), column);
+    }
+  }
+
+  private void decodeChanges(StateInput input) {
     try (NativeBuffer bitmap = acquireLongs(blockWordCount)) {
-      long source = start + ColumnCodec.decodeColumn(start, blockWordCount, 0, bitmap.getAddress());
+      input.readBitmap(Math.ceilDiv(vertexCount, ChangedBlocks.BLOCK_LENGTH), bitmap.getAddress());
       int valueCount = countVertices(bitmap.getAddress());
       try (NativeBuffer selected = acquireLongs(valueCount)) {
         for (long column : partition.getPropertyAddresses()) {
-          source += PropertyCodec.decodeColumn(source, valueCount, selected.getAddress());
+          input.readProperty(valueCount, selected.getAddress());
           copyBlocks(bitmap.getAddress(), column, selected.getAddress(), /* isGather= */ false);
         }
       }
-      return source;
     }
   }
 

@@ -1,9 +1,11 @@
 package org.lorvik.engine.compute;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -12,9 +14,11 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.lorvik.api.ChannelOptions;
 import org.lorvik.api.Direction;
 import org.lorvik.api.LongProperty;
 import org.lorvik.engine.channel.registry.ChannelKinds;
+import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.exchange.ShardChannel;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.memory.BufferPool;
@@ -97,6 +101,42 @@ class PartitionCodecTest {
           .isEqualTo(readLongs(saved.getColumnAddress(0), 2 * VERTEX_COUNT));
     }
     states.forEach(NativeBuffer::close);
+    pool.freeUnusedBuffers();
+  }
+
+  @Property(tries = 1000, seed = "5")
+  void alteredStateCausesNoAccessOutsideABuffer(
+      @ForAll long seed, @ForAll @IntRange(max = 2) int format) throws IOException {
+    Random random = new Random(seed);
+    ProgramSchema fullSchema = new ProgramSchema();
+    var _ =
+        fullSchema.addLabelChannel("votes", Direction.BOTH, fullSchema.addLongProperty("label"));
+    var _ = fullSchema.addLongChannel("values", ChannelOptions.toVertices());
+    var _ = fullSchema.addBytesProperty("bytes");
+    List<ShardChannel> channels = ChannelKinds.bindChannels(fullSchema, graph);
+    try (PartitionTopology topology = new PartitionTopology(graph, 0, List.of());
+        Partition saved = new Partition(topology, fullSchema, channels, pool);
+        Partition restored = new Partition(topology, fullSchema, channels, pool)) {
+      computeVertices(saved, 1, IntStream.of(1, 2), random);
+      saved.getBytesColumn(0).setValue(3, ByteBuffer.allocate(20));
+      saved.getOutbox(1).addMessage(KeySpace.INDEX, 5, 7);
+      try (NativeBuffer state =
+          format == 2
+              ? saved.getIncrementalCodec().encodeState(1, PartitionCodec.NO_BASE)
+              : saved.createCodec().encodeState(format == 0 ? PartitionCodec.NO_BASE : 0)) {
+        state.unsealContent();
+        NativeMemory.setByte(
+            state.getAddress(), random.nextLong(state.getSize()), (byte) random.nextInt());
+
+        Throwable failure =
+            catchThrowable(
+                format == 2
+                    ? () -> restored.getIncrementalCodec().decodeStates(List.of(state))
+                    : () -> restored.decodeState(state));
+
+        assertThat(String.valueOf(failure)).doesNotContain("AssertionError");
+      }
+    }
     pool.freeUnusedBuffers();
   }
 
@@ -201,8 +241,9 @@ class PartitionCodecTest {
       NativeMemory.fillLongs(scratch.getAddress(), count, 0);
 
       assertThat(size > count).isEqualTo(hasOtherValue);
-      assertThat(codec.decodeValues(encoded.getAddress(), absentBits, decoded.getAddress()))
-          .isEqualTo(size);
+      StateInput input = new StateInput(encoded);
+      codec.decodeValues(input, absentBits, decoded.getAddress());
+      assertThat(input.readBytes(0) - encoded.getAddress()).isEqualTo(size);
       assertThat(decoded.getSegment().mismatch(values.getSegment())).isEqualTo(-1);
     }
   }

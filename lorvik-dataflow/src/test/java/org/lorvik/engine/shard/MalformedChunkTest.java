@@ -135,6 +135,7 @@ class MalformedChunkTest {
                     (superstep, payloads) -> {
                       if (superstep == alteredSuperstep) {
                         NativeBuffer payload = payloads.get(random.nextInt(payloads.size()));
+                        payload.unsealContent();
                         long offset =
                             random.nextLong(Math.min(payload.getSize(), 32L << random.nextInt(8)));
                         NativeMemory.setByte(payload.getAddress(), offset, (byte) random.nextInt());

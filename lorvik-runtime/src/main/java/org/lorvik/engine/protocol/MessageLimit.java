@@ -11,7 +11,9 @@ public final class MessageLimit {
   private MessageLimit() {}
 
   /**
-   * Returns whether a worker may send {@code message}. Its reports may exceed the limit, and are then sent in parts, because it may have adopted partitions. The first superstep reports on every partition, so the leader has already held as many bytes.
+   * Returns whether a worker may send {@code message}. Its reports may exceed the limit, and are
+   * then sent in parts, because it may have adopted partitions. The first superstep reports on
+   * every partition, so the leader has already held as many bytes.
    */
   public static boolean allowsMessage(WorkerMessage message) {
     if (message.getSerializedSize() <= MAX_BYTES) {
@@ -19,7 +21,9 @@ public final class MessageLimit {
     }
     Progress progress = message.hasSynced() ? message.getSynced() : message.getSuperstepDone();
     return progress.getReportsCount() > 0
-        && progress.getReportsList().stream().allMatch(report -> report.getSuperstep() > 0 || report.getSerializedSize() <= MAX_BYTES);
+        && progress.getReportsList().stream()
+            .allMatch(
+                report -> report.getSuperstep() > 0 || report.getSerializedSize() <= MAX_BYTES);
   }
 
   /** Returns the reason of the job that fails because {@code sender} cannot send a message. */

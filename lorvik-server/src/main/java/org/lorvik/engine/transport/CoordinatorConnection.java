@@ -56,9 +56,9 @@ final class CoordinatorConnection {
 
   void sendMessage(WorkerMessage message) {
     if (currentChannel != null) {
-for (WorkerMessage part : MessageParts.splitMessage(message)) {
-MessageCodec.sendMessage(currentChannel, part.toByteArray());
-}
+      for (WorkerMessage part : MessageParts.splitMessage(message)) {
+        MessageCodec.sendMessage(currentChannel, part.toByteArray());
+      }
     }
     if (message.hasHeartbeat()) {
       heartbeats.recordHeartbeat(message);

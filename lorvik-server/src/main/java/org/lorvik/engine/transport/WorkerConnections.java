@@ -152,14 +152,14 @@ public final class WorkerConnections implements HostProber {
             transport,
             channel,
             isReset -> eventThread.execute(() -> onClosed(connectionId, isReset)));
-var parts = new MessageParts();
+    var parts = new MessageParts();
     MessageCodec.receiveMessages(
         channel,
         bytes -> {
           WorkerMessage message = parts.addPart(WorkerMessage.parseFrom(bytes));
-if (message == null) {
-return;
-}
+          if (message == null) {
+            return;
+          }
           if (message.hasRegister()) {
             WorkerInfo worker = message.getRegister().getInfo();
             closeClassifier.openIdleConnection(worker);

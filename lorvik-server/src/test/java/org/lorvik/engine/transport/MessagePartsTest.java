@@ -18,10 +18,12 @@ class MessagePartsTest {
     for (int index = 0; index < 16; index++) {
       byte[] text = new byte[(1 + index % 2) * MessageParts.PART_BYTES - index / 2];
       random.ints(1000, 0, text.length).forEach(offset -> text[offset] = 'x');
-      WorkerMessage message = WorkerMessage.newBuilder().setActivityBytes(ByteString.copyFrom(text)).build();
+      WorkerMessage message =
+          WorkerMessage.newBuilder().setActivityBytes(ByteString.copyFrom(text)).build();
       List<WorkerMessage> parts = MessageParts.splitMessage(message);
 
-      assertThat(parts.size()).isEqualTo(Math.ceilDiv(message.getSerializedSize(), MessageParts.PART_BYTES));
+      assertThat(parts.size())
+          .isEqualTo(Math.ceilDiv(message.getSerializedSize(), MessageParts.PART_BYTES));
       for (WorkerMessage part : parts.subList(0, parts.size() - 1)) {
         assertThat(receiver.addPart(part)).isNull();
         assertThat(receiver.addPart(keepalive)).isEqualTo(keepalive);

@@ -8,6 +8,7 @@ import java.util.function.DoubleBinaryOperator;
 import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.compute.OutboxValuesCodec;
 import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.StateInput;
 import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.graph.Adjacency;
@@ -91,8 +92,10 @@ public class GatherOutbox extends Outbox {
   }
 
   @Override
-  protected final long decodeValues(long source, OutboxValuesCodec valuesCodec) {
-    return frontierSize > 0 ? valuesCodec.decodeValues(source, absentBits, values) : 0;
+  protected final void decodeValues(StateInput input, OutboxValuesCodec valuesCodec) {
+    if (frontierSize > 0) {
+      valuesCodec.decodeValues(input, absentBits, values);
+    }
   }
 
   /** Writes the export vector: the direct values, then the partials. */

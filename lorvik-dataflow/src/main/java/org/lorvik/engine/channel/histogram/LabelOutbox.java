@@ -6,6 +6,7 @@ import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.OutboxValuesCodec;
 import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.StateInput;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.ChangeColumn;
 
@@ -74,12 +75,11 @@ final class LabelOutbox extends HistogramOutbox {
   }
 
   @Override
-  protected long decodeState(long source, OutboxValuesCodec valuesCodec) {
-    long size = super.decodeState(source, valuesCodec);
+  protected void decodeState(StateInput input, OutboxValuesCodec valuesCodec) {
+    super.decodeState(input, valuesCodec);
     // The cdlp of Lorvik 0.1.0 sent a label with the absent bits as messages.
     freeLists();
     activity = null;
     frontierSize = topology.getVertexCount();
-    return size;
   }
 }

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.compute.OutboxValuesCodec;
 import org.lorvik.engine.compute.PartitionTopology;
+import org.lorvik.engine.compute.StateInput;
 import org.lorvik.engine.memory.BufferPool;
 
 /** One partition's senders and settled vertices on a monotone channel. */
@@ -68,7 +69,7 @@ final class MonotoneOutbox extends Outbox {
   }
 
   @Override
-  protected long decodeValues(long source, OutboxValuesCodec valuesCodec) {
-    return senders.decodeBitmap(source);
+  protected void decodeValues(StateInput input, OutboxValuesCodec valuesCodec) {
+    senders.decodeBitmap(input, topology.getVertexCount());
   }
 }

@@ -5,6 +5,7 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.List;
 import org.lorvik.engine.compute.SenderSink;
+import org.lorvik.engine.compute.StateInput;
 import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.compute.message.MessageRun;
 import org.lorvik.engine.memory.ColumnCodec;
@@ -106,10 +107,9 @@ final class SenderSet implements SenderSink {
   }
 
   /** Reverses {@link #encodeBitmap}. */
-  long decodeBitmap(long source) {
-    isEmpty = getLong(source, 0) == 0;
-    commonValue = getLong(source, 1);
-    return 2L * Long.BYTES
-        + ColumnCodec.decodeColumn(source + 2 * Long.BYTES, wordCount, 0, bitmap);
+  void decodeBitmap(StateInput input, int vertexCount) {
+    isEmpty = input.readLong() == 0;
+    commonValue = input.readLong();
+    input.readBitmap(vertexCount, bitmap);
   }
 }

@@ -167,7 +167,7 @@ public final class MessageList {
   }
 
   /** Returns the count of encoded messages, after checking both columns against {@code maxSize}. */
-  private static int checkMessages(long source, long maxSize) {
+  public static int checkMessages(long source, long maxSize) {
     long size = Objects.checkIndex(Long.BYTES, maxSize);
     int count = (int) Objects.checkIndex(getLong(source, 0), MAX_COUNT + 1L);
     size += ColumnCodec.checkColumn(source + size, count, maxSize - size);
