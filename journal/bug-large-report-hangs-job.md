@@ -7,4 +7,4 @@ A model tester found it (`resources/large_report_hangs_job`) with 10,000 aggrega
 **Fix.** Both senders, `JobChannel` and `LeaderContext`, check the size, and the job fails with the message's type, its size and the limit. The manual lists the limit.
 Splitting such messages, which would let the job complete, was not tried.
 
-**Test.** `MessageLimitTest`. **Cost.** One new message. A job close to the limit can exceed it when a worker adopts partitions.
+**Test.** `MessageLimitTest`. **Cost.** One new message. [A later fix](bug-adoption-exceeds-message-limit.md) splits an adopter's report.

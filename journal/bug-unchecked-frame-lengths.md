@@ -11,8 +11,7 @@ Every frame also has a CRC32C of its header and one of its payload. A mismatch c
 That covers a move's states, and values as well as lengths. Checkpoints, logs, peer and standby copies, graph sections and shuffle files are likewise decoded only after their CRC32C has matched.
 `FrameTransportTest` flips bits of a frame. The checksums cost 8 bytes per frame, and one pass over it at each end.
 
-**Not fixed.** The decoders of partition states and packed sections trust bytes whose checksum matches. Whoever can alter plain frames or stored files *and recomputes the checksum* can still corrupt memory.
-The spill file, which is unlinked and mapped, has no checksum.
+**Not fixed.** Unlike those of [partition states](bug-unchecked-state-lengths.md), the decoders of packed sections trust bytes whose checksum matches. Whoever can alter plain frames or stored files *and recomputes the checksum* can still corrupt memory.
 
 **Test.** `MalformedChunkTest` alters one byte of a superstep's input, with every type of such chunks, under the tests' bounds checker. It does not alter batches, subscriptions or index responses.
 

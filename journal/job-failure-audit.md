@@ -14,7 +14,7 @@ The verdicts come from reading the code, except where a linked entry names a tes
 | Both of these | `internal error`: an exception that `Failures` does not know | [Fixed](bug-local-fault-fails-job.md): a second worker must confirm it, and the leader repeats its own work. |
 | `EpochDriver.handleDamagedEdges`, `handleFaultyReader` | The leader, or a second worker, finds an edge file damaged too | [The job's data](bug-damaged-edges-evict-forever.md) |
 | `EpochDriver.advanceBarrier` | A redo has another digest; the superstep limit | The job's own |
-| `JobDriver.handleMessage`, `JobScheduler.failJob` | A control message exceeds 72 MiB | [The job's parameters](bug-large-report-hangs-job.md). **Open, and not reproduced:** a job near that limit can exceed it only once a worker adopts partitions. |
+| `JobDriver.handleMessage`, `JobScheduler.failJob` | A control message exceeds 72 MiB | [The job's parameters](bug-large-report-hangs-job.md). [An adopter's report](bug-adoption-exceeds-message-limit.md) may exceed it. |
 | `RecordSequence.handleMasterFailure`, `JobDriver.loadProgram` | The master throws, blocks or exits three times in one call; the jar is invalid, missing or refused | The job's own. [A JVM that cannot start](bug-master-start-fails-job.md) and [a full disk](bug-local-fault-fails-job.md) are fixed. |
 | `ManifestPinner.startPinning` | A manifest of an upgraded job is missing or damaged | The job's data |
 | `ArchivedRecords.handleFailure` | A redo needs records of which both copies are missing or damaged | Outside the fault model. [One copy](bug-damaged-archive-fails-job.md) is fixed. |

@@ -1,8 +1,17 @@
 # A failed directory fsync is retried
 
-A model tester noted, from the code, that the second fsync of a directory is trusted after the first has failed. Linux may mark pages clean after a failed writeback. Nothing was reproduced or changed.
+A model tester noted that a publication's retry skips the files that it has moved, and trusts a second fsync of the directory.
 
-- A file whose commit fails is written again under a new temporary name and renamed again, so the retry syncs new changes.
-- A publication's retry skips the files that it has moved, and only repeats the fsync. That is unsafe on a file system that drops a failed directory update and then accepts further writes.
-  We expect ext4 and XFS to stop after a failed journal write, and an NFS server to persist a rename before it answers, but tested neither.
-- Moving the files back in order to rename them again was rejected: a deposed leader could then take files out of an output that has `_SUCCESS`.
+Without Lorvik, on Linux 7.3, we renamed 400 files on a loop device, made its writes fail during one fsync (`chattr +i` on the image), repeated the fsync three times, and mounted a copy of the image.
+
+| File system | The retries | Durable renames |
+|---|---|---|
+| ext4, XFS, Btrfs | Fail | None |
+| ext4 without a journal | **Succeed** | None |
+
+So the lead is refuted for the first row. The second breaks the fault model's condition that storage keeps what it has synced, and is not fixed. Network file systems were not tested.
+
+| Rejected | Reason |
+|---|---|
+| Move the files back, and rename them again | A deposed leader could take files out of an output that has `_SUCCESS`. |
+| Never trust that directory again | One timeout of a soft NFS mount would block the publication, and a restart or another leader would not know of the failure. |

@@ -1,6 +1,6 @@
-# Verdicts on the first leads
+# Verdicts on leads
 
-Model testers listed these at `594b93c` as possible losses or wrong answers. A verdict comes from reading the code, unless its entry names a test.
+Model testers listed the first table's at `594b93c` as possible losses or wrong answers. A verdict comes from reading the code, unless its entry names a test.
 
 | Lead | Verdict |
 |---|---|
@@ -15,7 +15,7 @@ Model testers listed these at `594b93c` as possible losses or wrong answers. A v
 | A single coordinator never syncs its directories | [Fixed](bug-power-loss-breaks-raft-log.md) |
 | A former leader's snapshot keeps a replaced entry | [Fixed](bug-paused-leader-rejects-log.md) |
 | Another cluster's directory wins an election | [Fixed](bug-foreign-coordinator-directory.md), also [at an upgrade](bug-longer-foreign-log-accepted.md) |
-| A failed directory fsync is retried | [Unchanged and untested](lead-directory-sync-retry.md) |
+| A failed directory fsync is retried | [Refuted on ext4, XFS and Btrfs](lead-directory-sync-retry.md), but true of ext4 without a journal |
 | An upload that outlasts repeated epochs never commits | The cut link that repeats them [now ends in an eviction](bug-cut-link-stops-checkpoints.md) |
 | A lack of memory counts as a lost peer copy | Unchanged, but [it affects only lost partitions](bug-small-joiner-rolls-back-all.md) |
 | A starting worker deletes `log/segment-report.csv` | [Fixed](bug-worker-deletes-shuffle-directory.md): the name must end in a number |
@@ -30,3 +30,24 @@ Model testers listed these at `594b93c` as possible losses or wrong answers. A v
 | The Python client overrides `submission_key`, or changes its arguments | [Fixed](bug-python-client-arguments.md) |
 | A sender without edges causes a superstep | [Fixed](bug-sender-without-edges.md) |
 | Compact object headers corrupt arrays | [Turned off](bug-jvm-flags.md) |
+
+| Later lead | Verdict |
+|---|---|
+| The spill file has no checksum | [Reproduced and partly fixed](bug-damaged-spill-file.md) |
+| A control message exceeds 72 MiB after an adoption | [Reproduced and fixed](bug-adoption-exceeds-message-limit.md) |
+| States, such as a move's, have no length checks | [Fixed](bug-unchecked-state-lengths.md) |
+| A restore of the coordinator's directory and the storage fails completed jobs | True of the jobs that ended after the copy, and unchanged: no record of their outcome remains, and an empty `_SUCCESS` may be another job's. Their outputs survive (`workers/restored_storage_keeps_outputs`). |
+| An upgrade refuses a coordinator's own directory | Reproduced after a SIGKILL, and open (`operator/trailing_mark_refuses_upgrade`). The job completed after the error's advice. The marks' indexes are those of [a foreign directory](bug-longer-foreign-log-accepted.md), whose acceptance would lose jobs. |
+| A share that no leader has seen, also for an earlier release's job | [Reproduced and open](bug-unknown-share-hides-output.md) |
+| A copy of a coordinator takes over; an accepted job's mark is not awaited | [Fixed](bug-copy-loses-accepted-job.md) |
+| A `FAILED` job keeps `_SUCCESS` | [Fixed](bug-changed-output-fails-published-job.md) |
+| A power loss undoes `graph delete` | [Fixed](bug-power-loss-undoes-graph-delete.md) |
+| An adjacency list's later lines; a lone `foo bar` | [Fixed](bug-adjacency-target-list-as-id.md); [refuted](lead-text-line-among-integer-files.md) |
+| The summary entry `id_type`; `${A:-${B}}` | Fixed for [the entry](bug-summary-entry-overwritten.md) and [the default](bug-unused-default-refused.md) |
+| An unknown exception, the leader's full disk, a damaged archive or an unreadable layout fails a job | Fixed for [the first two](bug-local-fault-fails-job.md), [archives](bug-damaged-archive-fails-job.md) and [layouts](bug-unreadable-layout-fails-job.md) |
+| `cluster start` forgets added workers | [Fixed](bug-restart-forgets-added-workers.md) |
+| An absent or hung output blocks the queue; a publication cannot be cancelled | Fixed for [absent](bug-unmounted-output-blocks-queue.md) and [hung](bug-hung-output-blocks-queue.md) outputs, and [publications](bug-publication-not-cancellable.md) |
+| Nothing notices a hung spill file or a stalled job | Fixed for [the file](bug-hung-spill-disk.md) and [the job](bug-invisible-stall.md) |
+| Uncommitted records are unbounded | [Fixed](bug-unbounded-uncommitted-records.md) |
+| A failed preload counts as confirmed | [Fixed](bug-failed-preload-confirmed.md) |
+| Paused peers, a second host name or another `plain_frames` setting cause an eviction | Fixed for [peers](bug-silent-peers-evict-reporter.md), [names](bug-second-host-name.md) and [the setting](bug-plain-frames-mismatch.md) |

@@ -1,34 +1,28 @@
 # Suspected bugs without a test
 
-Models found these by reading the code, or saw them once. [open-bugs.md](open-bugs.md) has the reproduced ones, and each `bug-*.md` states the limits of its fix.
+Models found these by reading the code, or saw them once. The README's known issues are the reproduced ones, [lead-verdicts.md](lead-verdicts.md) has the settled ones, and each `bug-*.md` states the limits of its fix.
 
 ## Possibly a wrong answer or a loss
 
-- A job of an earlier release has no recorded mount points. Without a claim, it can complete on a bare mount point that holds a subdirectory or a non-empty file. It also resumes without a pinned layout.
-- An output's share that no leader has seen mounted cannot be told from a local directory. One fault run left a claim on a bare mount point, for an unknown reason.
-- A copy of a coordinator takes over if the original is paused or cut off from storage for 5 s. Containers with one path, address and boot id share the lock.
-- A `FAILED` job keeps `_SUCCESS` if its claim is deleted and its files change just before a failover.
-- A power loss can undo a recent `graph delete`.
-- The mark of an accepted job is not awaited during a storage outage, so a majority's rollback then loses that job.
-- The check of an adjacency list's delimiter counts only the first 16,384 lines of a split. A malformed line such as `foo bar`, alone in its file, is a valid edge.
-- A program's summary entry `id_type` is overwritten.
-- A move's handover states have no length checks.
+- On ext4 without a journal, a write error and then a power loss [can lose published files](lead-directory-sync-retry.md). Network file systems are untested.
+- The decoders of packed graph sections and of a worker's own log trust bytes whose checksum matches.
+- The extracted native libraries are mapped without a checksum.
+- A layout that is replaced before an earlier release's job [has pinned it](bug-upgraded-job-reads-shared-layout.md) is not detected.
+- `DelimiterCheck` compares an edge list's other delimiters on at most 16,384 lines of a split.
+- One fault run left a claim on a bare mount point, for an unknown reason.
 
 ## Failed jobs and dead processes
 
-- Five external kills in a row, each soon after its work has started, still fail a job. The count resets at a leader change. An exit that takes the whole machine never counts.
-- An unknown exception or a damaged archived superstep record fails a job. So does a full data directory on the leader, for a jar's job.
+- The count of a partition's exits resets at a leader change. An exit that takes the whole machine never counts.
 - The leader holds a jar on its heap. The heap for Parquet's lookahead is an estimate. The coordinator's memory grew from 354 to 427 MB over 350 jobs.
-- `weight_column` fails on a column that a Delta table gained later. Another user's unreadable layout may fail a job.
-- `cluster start` forgets added workers. A coordinator once exited with `lorvik: interrupted`.
-- `LocalJob` cannot find a program in a child class loader. `${A:-${B}}` in a configuration may be refused although `A` is set.
+- A worker's heap holds its partitions' aggregates, and placement does not count them.
+- `weight_column` fails on a column that a Delta table gained later.
+- `LocalJob` cannot find a program in a child class loader.
+- A coordinator once exited with `lorvik: interrupted`.
 
-## Hangs and evictions
+## Hangs and leaks
 
-- A paused job blocks the queue if its share is unmounted, its bucket is missing, or it has no checkpoints.
-- A publication cannot be cancelled. Hung storage calls keep up to three of the leader's 16 background threads per job.
-- Nothing notices a hang in a page fault of the spill file, or in a local copy of a jar or a BVGraph. The leader has no general check of a job's progress.
-- Uncommitted records are unbounded while commits stall, so the next synchronization could exceed the message limit.
-- A failed preload counts as confirmed, so a joining worker without a mount costs a move and a recovery every five minutes.
-- `PeerFaults` could evict the healthy worker when two paused ones have long timeouts. Two host names of one worker are not detected.
-- A worker with another `plain_frames` setting is admitted, and then evicted.
+- A paused job [blocks the queue](bug-unmounted-output-blocks-queue.md) if its input's share is unmounted, or if it has no checkpoints.
+- A job that repeats epochs without end [counts as progressing](bug-invisible-stall.md).
+- Nothing evicts a worker whose spill file hangs in only some blocks.
+- `Manifests` can leave prepared S3 uploads in `layouts` until `graph delete`.
