@@ -89,7 +89,7 @@ public final class JarClassLoader extends ClassLoader implements Closeable {
       throw new ClassNotFoundException(name);
     }
     byte[] bytes;
-    try (InputStream input = jar.getInputStream(entry)) {
+    try (InputStream input = new VerifiedEntryStream(jar, entry)) {
       bytes = LoopChecks.insertChecks(input.readAllBytes());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -103,7 +103,7 @@ public final class JarClassLoader extends ClassLoader implements Closeable {
   public @Nullable InputStream getResourceAsStream(String name) {
     JarEntry entry = jar.getJarEntry(name);
     try {
-      return entry == null ? super.getResourceAsStream(name) : jar.getInputStream(entry);
+      return entry == null ? super.getResourceAsStream(name) : new VerifiedEntryStream(jar, entry);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -44,7 +44,7 @@ final class JarEntryHandler extends URLStreamHandler {
 
       @Override
       public InputStream getInputStream() throws IOException {
-        return jar.getInputStream(entry);
+        return new VerifiedEntryStream(jar, entry);
       }
     };
   }

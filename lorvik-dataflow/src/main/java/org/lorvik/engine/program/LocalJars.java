@@ -9,8 +9,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
 import java.util.jar.JarFile;
-import java.util.zip.CRC32;
-import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
@@ -89,16 +87,12 @@ public final class LocalJars {
     }
   }
 
-  /** ZipFile itself checks no CRC. */
   private static void verifyEntries(Path path) throws IOException {
     try (ZipFile file = new ZipFile(path.toFile())) {
       for (Iterator<? extends ZipEntry> entries = file.stream().iterator(); entries.hasNext(); ) {
         ZipEntry entry = entries.next();
-        try (var input = new CheckedInputStream(file.getInputStream(entry), new CRC32())) {
+        try (var input = new VerifiedEntryStream(file, entry)) {
           input.transferTo(OutputStream.nullOutputStream());
-          if (input.getChecksum().getValue() != entry.getCrc()) {
-            throw new ZipException("entry " + entry.getName() + " has a wrong CRC");
-          }
         } catch (EOFException _) {
           throw new ZipException("entry " + entry.getName() + " is truncated");
         }

@@ -1,6 +1,7 @@
 package org.lorvik.engine.program;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,7 @@ import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.net.URL;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
@@ -42,6 +44,28 @@ final class JarClassLoaderTest {
         String name = entry.getName().replace(".class", "").replace('/', '.');
         assertThat(Class.forName(name, true, loader).getClassLoader()).isSameAs(loader);
       }
+    }
+  }
+
+  @Test
+  void detectsLaterDamageOfTheCopy(@TempDir Path directory) throws IOException {
+    byte[] content = createJar(Map.of("resource", "marker"), Deflater.NO_COMPRESSION);
+    try (var damaged = new JarClassLoader(new ByteArrayInputStream(content), directory);
+        var descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+      for (Path descriptor : descriptors) {
+        try {
+          if (Files.readSymbolicLink(descriptor).startsWith(directory.toRealPath())) {
+            String text = new String(content, ISO_8859_1).replace("marker", "marked");
+            Files.writeString(descriptor, text, ISO_8859_1);
+          }
+        } catch (NoSuchFileException _) {
+          // Another thread has closed the descriptor.
+        }
+      }
+
+      assertThatThrownBy(
+              () -> requireNonNull(damaged.getResourceAsStream("resource")).readNBytes(6))
+          .hasMessageContaining("entry resource has a wrong CRC");
     }
   }
 
