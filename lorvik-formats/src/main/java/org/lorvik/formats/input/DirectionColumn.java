@@ -3,6 +3,7 @@ package org.lorvik.formats.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The column that marks single edges as undirected, such as Gephi's "Type".
@@ -22,8 +23,8 @@ record DirectionColumn(int index, List<String> undirectedValues) {
           switch (name) {
             case "type", "edgetype" -> List.of("undirected");
             case "direction" -> List.of("undirected", "both", "bidirectional");
-            case "directed", "isdirected" -> List.of("undirected", "false", "f", "no", "0");
-            case "undirected", "isundirected" -> List.of("undirected", "true", "t", "yes", "1");
+            case "directed", "isdirected" -> addUndirected(RowCondition.FALSE_SPELLINGS);
+            case "undirected", "isundirected" -> addUndirected(RowCondition.TRUE_SPELLINGS);
             default -> List.of();
           };
       if (!values.isEmpty()
@@ -35,6 +36,10 @@ record DirectionColumn(int index, List<String> undirectedValues) {
       }
     }
     return found;
+  }
+
+  private static List<String> addUndirected(List<String> spellings) {
+    return Stream.concat(Stream.of("undirected"), spellings.stream()).toList();
   }
 
   String describeDirection() {

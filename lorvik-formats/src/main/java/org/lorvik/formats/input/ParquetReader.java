@@ -7,8 +7,8 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.lorvik.storage.Storage;
 
@@ -111,8 +111,9 @@ final class ParquetReader implements Closeable {
     InputReading reading =
         InputReading.describeTable(
             file, "parquet", table.names, table.columns, table.direction.describeDirection());
-    if (reading.selection() == InputReading.Selection.POSITION
-        && !file.options.hasIdColumnOption()) {
+    if ((reading.selection() == InputReading.Selection.POSITION
+            && !file.options.hasIdColumnOption())
+        || findPandasIndex().filter(table::guessesIdColumnInsteadOf).isPresent()) {
       checkPandasIndex(
           file.options.isVertexFile()
               ? "the option vertex_column"
@@ -133,12 +134,20 @@ final class ParquetReader implements Closeable {
 
   /** Refuses a named index of pandas, which stores it last or, if it is a range, as no column. */
   void checkPandasIndex(String optionNames) {
-    Matcher index = PANDAS_INDEX.matcher(parquetFile.getPandasMetadata());
-    if (index.find()) {
+    Optional<String> index = findPandasIndex();
+    if (index.isPresent()) {
       throw file.createError(
           "the pandas index '%s' may hold ids, so the columns cannot be selected by position; call reset_index() before writing the file, or set %s"
-              .formatted(index.group(1), optionNames));
+              .formatted(index.get(), optionNames));
     }
+  }
+
+  private Optional<String> findPandasIndex() {
+    return PANDAS_INDEX
+        .matcher(parquetFile.getPandasMetadata())
+        .results()
+        .findFirst()
+        .map(index -> index.group(1));
   }
 
   void readBatches(

@@ -106,6 +106,22 @@ final class ParquetTable {
     return index >= storedColumns.size() && HivePartitions.isAmbiguousKey(file, names.get(index));
   }
 
+  /** Returns whether only its position selects an id column, and none is {@code indexName}. */
+  boolean guessesIdColumnInsteadOf(String indexName) {
+    return !Columns.hasKnownNames(names, file.options)
+        && columns.listIdColumns().stream().map(names::get).noneMatch(indexName::equals)
+        && (isSelectedByPosition(columns.source(), "source_column")
+            || isSelectedByPosition(columns.target(), "target_column"));
+  }
+
+  private boolean isSelectedByPosition(int index, String option) {
+    return index != Columns.NONE
+        && !file.options.hasValue(option)
+        && !isList(index)
+        && !hasName(index, PAGE_NAME)
+        && ColumnNames.parseNames(names).stream().noneMatch(name -> name.index() == index);
+  }
+
   boolean hasPartitionIdColumn() {
     return !columns.listIdColumns().stream().allMatch(this::isStored);
   }

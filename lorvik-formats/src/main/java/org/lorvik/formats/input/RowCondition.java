@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * that text files, Parquet files and partition directories agree. Not thread-safe.
  */
 final class RowCondition {
+  static final List<String> TRUE_SPELLINGS = List.of("true", "t", "yes", "y", "1", "1.0");
+  static final List<String> FALSE_SPELLINGS = List.of("false", "f", "no", "n", "0", "0.0");
+
   private static final String QUOTED = "'[^']*+(?:''[^']*+)*+'";
   private static final Pattern LITERAL = Pattern.compile(QUOTED + "|[^\\s,'\"=!<>~&|]++");
   private static final Pattern CONDITION =
@@ -31,7 +34,12 @@ final class RowCondition {
   private static final Pattern PLAIN_NUMBER = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?");
   private static final Pattern NUMERIC_PREFIX = Pattern.compile("[-+.\\p{Sc}]*+\\d");
   private static final Pattern TIMESTAMP =
-      Pattern.compile("\\d{4}-\\d\\d-\\d\\d[T ](\\d\\d|\\d(?=:|\\z))");
+      Pattern.compile(
+          "\\d{4}-\\d\\d-\\d\\d[T"
+              + " ](\\d\\d|\\d(?=:|\\z))(?::(\\d\\d)(?::(\\d\\d)(?:\\.(\\d{1,9}))?)?)?(?:(?:Z| UTC|"
+              + " ?\\+00(?::?00)?)\\z)?");
+  private static final String ZERO_FRACTION = "000000000";
+  private static final String MIDNIGHT = "T00:00:00." + ZERO_FRACTION;
   private static final int DATE_LENGTH = 10;
   private static final int MAX_CACHED_COUNT = 1024;
   private static final int MAX_CACHED_LENGTH = 64;
@@ -210,17 +218,28 @@ final class RowCondition {
     }
   }
 
-  /** Writes T and a two-digit hour after a date, so that all spellings compare equal. */
+  /** Pads a time to nanoseconds and omits UTC and midnight, so that all spellings compare equal. */
   private static String normalizeTimestamp(String text) {
     if (!text.startsWith(" ", DATE_LENGTH) && !text.startsWith("T", DATE_LENGTH)) {
       return text;
     }
     Matcher timestamp = TIMESTAMP.matcher(text);
-    return timestamp.lookingAt()
-        ? text.substring(0, DATE_LENGTH)
-            + (timestamp.group(1).length() == 1 ? "T0" : "T")
-            + text.substring(DATE_LENGTH + 1)
-        : text;
+    if (!timestamp.lookingAt()) {
+      return text;
+    }
+    String fraction = Objects.requireNonNullElse(timestamp.group(4), "");
+    String time =
+        (timestamp.group(1).length() == 1 ? "T0" : "T")
+            + timestamp.group(1)
+            + ":"
+            + Objects.requireNonNullElse(timestamp.group(2), "00")
+            + ":"
+            + Objects.requireNonNullElse(timestamp.group(3), "00")
+            + "."
+            + fraction
+            + ZERO_FRACTION.substring(fraction.length())
+            + text.substring(timestamp.end());
+    return text.substring(0, DATE_LENGTH) + (time.equals(MIDNIGHT) ? "" : time);
   }
 
   private static boolean isNumber(String value) {
@@ -246,11 +265,9 @@ final class RowCondition {
   }
 
   private static @Nullable Boolean parseBoolean(String value) {
-    return switch (value.toLowerCase(Locale.ROOT)) {
-      case "true", "t", "yes", "y", "1", "1.0" -> true;
-      case "false", "f", "no", "n", "0", "0.0" -> false;
-      default -> null;
-    };
+    String text = value.toLowerCase(Locale.ROOT);
+    boolean isTrue = TRUE_SPELLINGS.contains(text);
+    return isTrue || FALSE_SPELLINGS.contains(text) ? isTrue : null;
   }
 
   private int compareNumber(String value, BigDecimal number) {

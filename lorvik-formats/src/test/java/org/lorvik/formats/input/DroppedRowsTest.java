@@ -11,8 +11,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hardwood.schema.FileSchema;
 import java.io.IOException;
+import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
@@ -78,6 +81,10 @@ class DroppedRowsTest {
           c<2026-01-15T10:00 | 2026-01-15 9:05:00 | true
           c>'2026-01-15 9' | 2026-01-15T10:00:00 | true
           c=2026-01-15T09:00 | 2026-01-15 09:00 | true
+          c<='2026-01-15 11:00:00' | 2026-01-15 11:00:00.000000 | true
+          c!=2026-01-15T11:00 | 2026-01-15 11:00:00+00:00 | false
+          c>2026-01-15T11:00:00Z | 2026-01-15T11:00:00.5Z | true
+          c=2026-01-15     | 2026-01-15 00:00:00 | true
           c=2026-01-15     | 10.0.0.1          | false
           c=2026-01-15     | v2                | false
           c>=2026-01-15    | infinity          | true
@@ -91,6 +98,32 @@ class DroppedRowsTest {
   void evaluatesConditions(String filter, String value, boolean expected) {
     assertThat(parseFilter(filter).stream().allMatch(condition -> condition.acceptsValue(value)))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void ordersTimestampsOfAnyPrecision() {
+    Random random = new Random(1);
+    for (int count = 0; count < 2000; count++) {
+      LocalDateTime literal = drawTimestamp(random);
+      LocalDateTime value = drawTimestamp(random);
+      RowCondition condition =
+          parseFilter("c<='" + formatTimestamp(literal, random) + "'").getFirst();
+      assertThat(condition.acceptsValue(formatTimestamp(value, random)))
+          .as("%s <= %s", value, literal)
+          .isEqualTo(!value.isAfter(literal));
+    }
+  }
+
+  private static LocalDateTime drawTimestamp(Random random) {
+    int[] bits = random.ints(5, 0, 2).toArray();
+    return LocalDateTime.of(2026, 1, 1 + bits[0], bits[1], bits[2], bits[3], bits[4] * 1_000_000);
+  }
+
+  private static String formatTimestamp(LocalDateTime time, Random random) {
+    return (random.nextBoolean()
+            ? time.toString()
+            : time.format(DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSSSSS")))
+        + List.of("", "Z", "+00:00", " UTC").get(random.nextInt(4));
   }
 
   @ParameterizedTest

@@ -1,0 +1,7 @@
+# A filter took `11:00:00.000000` for later than `11:00:00`
+
+- **Found by** a model tester. `<=` dropped the boundary partition of a delta-rs table, and `!=` kept it.
+- **Cause.** Only the separator and the hour were normalized before the comparison of text.
+- **Fix.** Times are padded to nanoseconds. Midnight equals its date, and a suffix for UTC is ignored.
+- **Tests.** `DroppedRowsTest.ordersTimestampsOfAnyPrecision`; `inputs/filter_timestamp_fraction`.
+- **Cost and limits.** A longer string per filtered timestamp; not measured. Other time zones are not converted.
