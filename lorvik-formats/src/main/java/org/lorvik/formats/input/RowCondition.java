@@ -115,7 +115,9 @@ final class RowCondition {
   private Predicate<String> createPredicate(String operator, String literal) {
     String text = removeQuotes(literal);
     if (operator.equals("~")) {
-      return value -> value.contains(text);
+      // The N of a null's marker is no part of a value.
+      return value ->
+          value.contains(text) && !(value.equals(TextIds.DATABASE_NULL) && text.equals("N"));
     }
     if (!operator.equals("=")) {
       return createOrderPredicate(operator, literal);

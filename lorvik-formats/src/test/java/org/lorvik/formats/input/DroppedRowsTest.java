@@ -74,6 +74,7 @@ class DroppedRowsTest {
           c<2026-02-01     | 2026-01-31        | true
           c<2026-02-01     | ""                | false
           c!~nofollow,ugc  | noopener nofollow | false
+          c~N              | \\N               | false
           c!~nofollow      | ""                | true
           c>=2026-01-15T09:00 | 2026-01-15 10:00:00 | true
           c>'2026-01-15 11' | 2026-01-15T10:00:00 | false

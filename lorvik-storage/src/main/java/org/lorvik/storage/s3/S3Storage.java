@@ -9,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.net.HttpURLConnection;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -98,7 +99,11 @@ public final class S3Storage extends RemoteStorage {
       if (exception.statusCode() == HttpURLConnection.HTTP_FORBIDDEN
           || exception.statusCode() == HttpURLConnection.HTTP_BAD_REQUEST) {
         // The answer to HEAD has no error code, and expired credentials also get this status.
-        S3Download.openRange(client, location, 0, 1).close();
+        try {
+          S3Download.openRange(client, location, 0, 1).close();
+        } catch (NoSuchFileException _) {
+          // The rejection has ended, but the location may still be a prefix.
+        }
       }
       throw exception;
     }
