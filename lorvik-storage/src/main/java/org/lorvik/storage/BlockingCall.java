@@ -17,6 +17,9 @@ import java.util.stream.Stream;
  * Their calls are listed only as {@link NetworkFailures}.
  */
 public final class BlockingCall implements AutoCloseable {
+  private static final long TIMEOUT_MILLIS = 30_000;
+  // The timeout of a call grows by about 1 s per MB.
+  private static final long MIN_BYTES_PER_MILLI = 1000;
   private static final Set<BlockingCall> pendingCalls = ConcurrentHashMap.newKeySet();
   private static final NetworkFailures networkFailures =
       new NetworkFailures(() -> System.nanoTime() / 1_000_000);
@@ -65,6 +68,11 @@ public final class BlockingCall implements AutoCloseable {
       pendingCalls.add(call);
     }
     return call;
+  }
+
+  /** Returns the timeout of a file system call that transfers {@code byteCount} bytes. */
+  public static long getTimeoutMillis(long byteCount) {
+    return TIMEOUT_MILLIS + byteCount / MIN_BYTES_PER_MILLI;
   }
 
   /** Returns the calls of all threads of this process. */

@@ -21,6 +21,7 @@ import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.CheckpointBlock;
 import org.lorvik.engine.proto.CheckpointManifest;
 import org.lorvik.engine.proto.Failure;
+import org.lorvik.storage.BlockingCall;
 import org.lorvik.storage.CorruptFileException;
 import org.lorvik.storage.Storage;
 import org.slf4j.Logger;
@@ -33,6 +34,8 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointReader implements StateSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointReader.class);
   private static final long MAX_PREFETCHED_BYTES = 8 << 20;
+  // Shared, because each attempt of a load has its own reader.
+  private static final TimedReads TIMED_READS = new TimedReads();
 
   /** A block in a checkpoint file or in its replica. */
   private record BlockCopy(String location, CheckpointBlock block) {}
@@ -46,6 +49,8 @@ public final class CheckpointReader implements StateSource {
   private final Map<BlockCopy, List<StoredState>> indexes = new HashMap<>();
   // These are read last, since a failing read may be slow.
   private final Set<String> failedLocations = ConcurrentHashMap.newKeySet();
+  // These have timed out, but their replicas are unreadable.
+  private final Set<String> untimedLocations = ConcurrentHashMap.newKeySet();
   private final Map<Integer, NativeBuffer> prefetchedStates = new HashMap<>();
 
   public CheckpointReader(Storage storage, CheckpointManifest manifest) {
@@ -149,6 +154,10 @@ public final class CheckpointReader implements StateSource {
         exceptions.add(exception);
       }
     }
+    if (exceptions.stream().anyMatch(TimedReads.ReadTimeoutException.class::isInstance)) {
+      untimedLocations.add(getPrimaryLocation(block));
+      return readVerifiedBytes(id, block);
+    }
     List<Failure> failures = new ArrayList<>();
     for (IOException exception : exceptions) {
       failures.add(Failures.classifyFailure(exception));
@@ -189,10 +198,36 @@ public final class CheckpointReader implements StateSource {
 
   private NativeBuffer readBytes(BlockCopy copy, long offset, long size) throws IOException {
     try (NativeBuffer bytes = NativeBuffer.allocate(size)) {
-      storage.readImmutableRange(
-          copy.location, copy.block.getOffset() + offset, bytes.getSegment());
+      // The slice keeps the memory allocated for a read that outlasts its timeout.
+      readRange(copy, offset, bytes.getSegment(), bytes.createSlice(0, size)::close);
       return bytes.createSlice(0, size);
     }
+  }
+
+  /** Only a {@code file:} copy with a replica has a timeout. Remote clients have their own. */
+  private void readRange(
+      BlockCopy copy, long offset, MemorySegment destination, Runnable releaseDestination)
+      throws IOException {
+    TimedReads.Read read =
+        () ->
+            storage.readImmutableRange(copy.location, copy.block.getOffset() + offset, destination);
+    if (copy.location.startsWith("file:")
+        && copy.location.equals(getPrimaryLocation(copy.block))
+        && listCopies(copy.block).size() > 1
+        && !untimedLocations.contains(copy.location)) {
+      long timeoutMillis = BlockingCall.getTimeoutMillis(destination.byteSize());
+      TIMED_READS.runRead(copy.location, timeoutMillis, read, releaseDestination);
+      return;
+    }
+    try {
+      read.readBytes();
+    } finally {
+      releaseDestination.run();
+    }
+  }
+
+  private String getPrimaryLocation(CheckpointBlock block) {
+    return CheckpointFormat.getLocation(manifest.getDirectory(), block.getFileNumber());
   }
 
   private CheckpointBlock findBlock(int id) {
@@ -219,18 +254,20 @@ public final class CheckpointReader implements StateSource {
   private synchronized StoredState findState(BlockCopy copy, int id) throws IOException {
     List<StoredState> index = indexes.get(copy);
     if (index == null) {
-      index = readIndex(copy.location, copy.block);
+      index = readIndex(copy);
       indexes.put(copy, index);
     }
     return index.get(id - copy.block.getFirstPartition());
   }
 
   /** The index has no checksum, so its entries must cover the block without gaps. */
-  private List<StoredState> readIndex(String location, CheckpointBlock block) throws IOException {
+  private List<StoredState> readIndex(BlockCopy copy) throws IOException {
+    String location = copy.location;
+    CheckpointBlock block = copy.block;
     ByteBuffer expected =
         CheckpointFormat.createPrefix(manifest.getDirectory(), manifest.getSuperstep(), block);
     ByteBuffer prefix = ByteBuffer.allocate(expected.capacity()).order(expected.order());
-    storage.readImmutableRange(location, block.getOffset(), MemorySegment.ofBuffer(prefix));
+    readRange(copy, 0, MemorySegment.ofBuffer(prefix), () -> {});
     if (!expected.flip().equals(prefix.slice(0, CheckpointFormat.HEADER_BYTES))) {
       throw new CorruptFileException(location, "wrong magic number, version or identity");
     }

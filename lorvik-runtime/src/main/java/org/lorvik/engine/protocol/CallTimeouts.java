@@ -10,9 +10,6 @@ import org.lorvik.storage.BlockingCall;
 
 /** The time that each pending I/O call of a process has left. */
 public final class CallTimeouts {
-  private static final long TIMEOUT_MILLIS = 30_000;
-  // The timeout of a call grows by about 1 s per MB.
-  private static final long MIN_BYTES_PER_MILLI = 1000;
   // A connector may fetch several MB for a small read, over a link that many workers share.
   private static final long CONNECTOR_TIMEOUT_MILLIS = 60_000;
   private static final long CONNECTOR_MIN_BYTES_PER_MILLI = 20;
@@ -45,10 +42,10 @@ public final class CallTimeouts {
 
   private static long getTimeoutMillis(BlockingCall call) {
     if (call.getFailureCount() > 0) {
-      return TIMEOUT_MILLIS;
+      return BlockingCall.getTimeoutMillis(/* byteCount= */ 0);
     }
     return call.isRemote()
         ? CONNECTOR_TIMEOUT_MILLIS + call.getByteCount() / CONNECTOR_MIN_BYTES_PER_MILLI
-        : TIMEOUT_MILLIS + call.getByteCount() / MIN_BYTES_PER_MILLI;
+        : BlockingCall.getTimeoutMillis(call.getByteCount());
   }
 }
