@@ -23,7 +23,7 @@ A model listed them by searching the main sources for waits, unbounded loops and
 | Log, peer and standby copies, shuffle files, the spill file's growth, copies of a jar or of BVGraph properties | Overdue: an eviction if another worker's disk works, else `PAUSED` |
 | A page fault in the spill file | [`DiskProbe`](bug-hung-spill-disk.md) becomes overdue |
 | Inputs, graphs, checkpoints and outputs | Overdue, or [repeated network errors](bug-hung-remote-storage.md): an eviction if another worker's call succeeds, else `PAUSED` |
-| Retries of unavailable storage (`EpochSteps`, `CheckpointUploader`, `PartitionTopology`) | The end of the epoch or job. Meanwhile `PAUSED` with the error, or an eviction by `AccessFailures` |
+| Retries of unavailable storage (`EpochSteps`, `CheckpointUploader`, `PartitionTopology`) | The end of the epoch or job. Meanwhile `PAUSED` with the error, or an eviction by `AccessFailures`. An overtaken job [leaves the next one new threads](bug-overtaken-read-blocks-next-job.md) |
 | Retries of a damaged file | 3 attempts |
 | The locks of `FileLogDisk` and `StandbyCopies`, a log backlog, a job's cleanup | The I/O calls above |
 | `HeapBudget`, `ZstdWindowBudget`, the decoding permits of `SectionTable` | The holders' work. The first two also end at an interrupt. `HeapBudget` [overdraws](bug-blocked-interrupt.md) if its holders hang |
@@ -65,5 +65,5 @@ A model listed them by searching the main sources for waits, unbounded loops and
 
 ## Visible, but not ended
 
-- If a checkpoint's file hangs for every worker, the job is `PAUSED` with that call, although the replica may be readable.
+- If a connector's read of a checkpoint's file hangs for every worker, the job is `PAUSED` with that call. Only [`file:` storage](bug-hung-checkpoint-file.md) falls back to the replica.
 - A job that waits for its input's or graph's storage keeps the workers until it is cancelled.

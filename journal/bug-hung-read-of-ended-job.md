@@ -7,6 +7,6 @@ A model found it by reading the code, and reproduced it (`coordinators/hung_grap
 **Fix.** While a call to shared storage is overdue, a worker leaves its compute threads to an ended job that occupies them, as for [a blocked program](bug-blocked-vertex.md).
 The calls that outlast its last job pause no other job. That job's memory stays allocated, so a shortage in an epoch evicts the worker until the call returns, instead of failing the next job.
 
-**Tests.** The script, `BlockedIoTest.memoryShortageBehindCallOfEndedJobEvictsWorker`.
+**Tests.** The script, a model tester's `recovery/cancelled_load_blocks_next_job`, and `BlockedIoTest.memoryShortageBehindCallOfEndedJobEvictsWorker`.
 
 **Cost and limits.** A new field in the control protocol. A call does not name its job. If the worker also holds a paused job, the call still shows another job as `PAUSED` after 25 s without progress.

@@ -176,6 +176,11 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   }
 
   @Override
+  public void endIsolation(Object owner) {
+    isolatedExecutorsByOwner.remove(owner);
+  }
+
+  @Override
   public void setBlockedThreadCount(int count) {
     ThreadPoolExecutor pool = requireNonNull(executorsByKind.get(ExecutorKind.CONCURRENT));
     int threadCount = Math.addExact(concurrentThreadCount, count);

@@ -53,6 +53,9 @@ public interface Scheduler {
     return false;
   }
 
+  /** Returns {@code owner}, which must have no pending compute work, to the shared thread. */
+  default void endIsolation(Object owner) {}
+
   /** Lets the concurrent executor run as many operations as if {@code count} were not blocked. */
   default void setBlockedThreadCount(int count) {}
 

@@ -6,10 +6,12 @@ import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.log.LogDisk;
 import org.lorvik.engine.proto.IoStall;
@@ -40,6 +42,7 @@ final class IoWatchdog {
   private final CallTimeouts timeouts = new CallTimeouts();
   private final Set<BlockingCall> abandonedCalls = new HashSet<>();
   private final Set<BlockingCall> endedJobCalls = new HashSet<>();
+  private final Set<BlockingCall> previousJobCalls = new HashSet<>();
   private final Map<String, Long> probeStartMillisByLocation = new HashMap<>();
   private @Nullable BlockingCall stalledCall;
   private long stallId;
@@ -60,11 +63,10 @@ final class IoWatchdog {
    */
   @Nullable IoStall checkCalls(long intervalMillis) {
     Set<BlockingCall> calls = new LinkedHashSet<>(resources.ioMonitor().pendingCalls().get());
-    if (abandonedCalls.retainAll(calls)) {
-      replaceBlockedThreads();
-    }
-    if (endedJobCalls.retainAll(calls)) {
-      replaceBlockedThreads();
+    for (Set<BlockingCall> markedCalls : List.of(abandonedCalls, endedJobCalls, previousJobCalls)) {
+      if (markedCalls.retainAll(calls)) {
+        replaceBlockedThreads();
+      }
     }
     calls.removeAll(abandonedCalls);
     timeouts.updateCalls(calls, intervalMillis);
@@ -95,11 +97,23 @@ final class IoWatchdog {
 
   /** Called when this worker's last job has ended. Replaces the threads that wait for storage. */
   void markEndedJobCalls() {
+    markStorageCalls(endedJobCalls);
+  }
+
+  /** Called when another job gets this worker. Replaces the threads that wait for storage. */
+  void markPreviousJobCalls() {
+    markStorageCalls(previousJobCalls);
+  }
+
+  private void markStorageCalls(Set<BlockingCall> markedCalls) {
     IoMonitor monitor = resources.ioMonitor();
-    monitor.pendingCalls().get().stream()
-        .filter(call -> call.getFailureCount() == 0 && !monitor.isLocal(call.getLocation()))
-        .forEach(endedJobCalls::add);
-    replaceBlockedThreads();
+    List<BlockingCall> calls =
+        monitor.pendingCalls().get().stream()
+            .filter(call -> call.getFailureCount() == 0 && !monitor.isLocal(call.getLocation()))
+            .toList();
+    if (markedCalls.addAll(calls)) {
+      replaceBlockedThreads();
+    }
   }
 
   /**
@@ -160,8 +174,12 @@ final class IoWatchdog {
   }
 
   private void replaceBlockedThreads() {
-    scheduler.setBlockedThreadCount(
-        abandonedCalls.size() + endedJobCalls.size() + probeStartMillisByLocation.size());
+    long callCount =
+        Stream.of(abandonedCalls, endedJobCalls, previousJobCalls)
+            .flatMap(Set::stream)
+            .distinct()
+            .count();
+    scheduler.setBlockedThreadCount((int) callCount + probeStartMillisByLocation.size());
   }
 
   private IoStall describeStall(BlockingCall call, long overdueMillis) {

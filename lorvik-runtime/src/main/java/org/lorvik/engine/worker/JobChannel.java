@@ -19,6 +19,8 @@ final class JobChannel {
   private final Scheduler scheduler;
   private final WorkerNetwork network;
   private volatile boolean isClosed;
+  private volatile boolean isActive = true;
+  private volatile boolean isIsolated;
   private final Map<Scheduler.ExecutorKind, Integer> pendingWorkCounts =
       new EnumMap<>(Scheduler.ExecutorKind.class);
   private @Nullable Runnable onIdle;
@@ -64,6 +66,29 @@ final class JobChannel {
   /** Thread-safe. */
   boolean isClosed() {
     return isClosed;
+  }
+
+  /** Returns false while another job has this worker. Thread-safe. */
+  boolean isActive() {
+    return isActive;
+  }
+
+  void setActive(boolean isActive) {
+    this.isActive = isActive;
+  }
+
+  /** Returns whether the compute work runs concurrently with that of other jobs. Thread-safe. */
+  boolean isIsolated() {
+    return isIsolated;
+  }
+
+  /** Like {@link Scheduler#isolateComputeWork}, until the job has no pending compute work. */
+  boolean isolateComputeWork() {
+    if (!scheduler.isolateComputeWork(this)) {
+      return false;
+    }
+    isIsolated = true;
+    return true;
   }
 
   void sendMessage(WorkerMessage.Builder message) {
@@ -127,6 +152,10 @@ final class JobChannel {
 
   private void finishWork(Scheduler.ExecutorKind executorKind) {
     pendingWorkCounts.computeIfPresent(executorKind, (_, count) -> count == 1 ? null : count - 1);
+    if (isIsolated && !pendingWorkCounts.containsKey(Scheduler.ExecutorKind.COMPUTE)) {
+      isIsolated = false;
+      scheduler.endIsolation(this);
+    }
     Runnable callback = onIdle;
     if (pendingWorkCounts.isEmpty() && callback != null) {
       onIdle = null;

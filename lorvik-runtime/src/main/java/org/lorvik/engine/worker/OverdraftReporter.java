@@ -45,10 +45,14 @@ final class OverdraftReporter {
     hasReportedOverdraft = false;
     overdraft = next;
     openEpoch = epoch;
+    if (channel.isIsolated()) {
+      // Another job may have disabled the overdraft of the superstep that now continues.
+      MemoryOverdraft.setEnabled(next);
+    }
     executor.runCleanup(
         () -> {
-          // The isolated work of an ended job must not replace the next job's overdraft.
-          if (!channel.isClosed()) {
+          // Isolated work must not replace the active job's overdraft.
+          if (!channel.isClosed() && (channel.isActive() || !channel.isIsolated())) {
             MemoryOverdraft.setEnabled(next);
           }
         });

@@ -49,12 +49,12 @@ final class ProgramMonitor implements ProgramClass.Loader {
 
   /** Leaves the compute threads to this job and returns true, if its work is running on them. */
   boolean isolateComputeWork(String blockedCall) {
-    if (!channel.getScheduler().isolateComputeWork(channel)) {
+    if (!channel.isolateComputeWork()) {
       return false;
     }
     resources.executor().replaceThreads();
     LOGGER.warn(
-        "{} has ended, but keeps its memory until {} returns", channel.getLogPrefix(), blockedCall);
+        "{} keeps its threads and memory until {} returns", channel.getLogPrefix(), blockedCall);
     return true;
   }
 

@@ -186,6 +186,7 @@ public final class Worker implements WorkerEvents {
         || message.hasPreload()) {
       WorkerJob previous = jobs.findActiveJob();
       if (previous == null || previous.getJobNumber() != message.getJobNumber()) {
+        watchdog.markPreviousJobCalls();
         watchdog.abandonOutputCalls(taskOutputsByJob.get(message.getJobNumber()));
       }
       jobs.activateJob(message.getJobNumber(), this::createJob);
@@ -342,7 +343,7 @@ public final class Worker implements WorkerEvents {
     if (stall != null) {
       message.setIoStall(stall);
       if (watchdog.hasStall() && !stall.getIsLocal()) {
-        jobs.isolateEndedJobs();
+        jobs.isolateInactiveJobs();
       }
     }
     network.sendToCoordinator(

@@ -45,7 +45,7 @@ final class WorkerJob {
   private final TaskExecutor taskExecutor;
   private final ProgramMonitor program;
   private final NavigableMap<Integer, SuperstepRecord> uncommittedRecords = new TreeMap<>();
-  private List<ShardAssignment> announcedShards = List.of();
+  private volatile List<ShardAssignment> announcedShards = List.of();
   private @Nullable WorkerEpoch epoch;
   private double lastBusyMillis;
 
@@ -100,7 +100,7 @@ final class WorkerJob {
     return channel.getJobNumber();
   }
 
-  /** Returns whether this worker owns no shard. */
+  /** Returns whether this worker owns no shard. Thread-safe. */
   boolean isIdle() {
     return announcedShards.isEmpty();
   }
@@ -176,8 +176,13 @@ final class WorkerJob {
     executor.suspendSuperstep();
   }
 
+  void activateJob() {
+    channel.setActive(true);
+  }
+
   /** Ends the epoch for another job's sake. The shards and the log stay for the next epoch. */
   void deactivateJob() {
+    channel.setActive(false);
     loader.cancelSpeculativeLoads();
     overdrafts.disableOverdraft();
     move.cancelRounds();
@@ -222,8 +227,12 @@ final class WorkerJob {
     channel.getScheduler().replaceComputeThread();
   }
 
+  /** Gives other jobs new compute threads, if this one occupies them and is inactive or ended. */
   void isolateComputeWork() {
-    program.isolateComputeWork("its call to storage");
+    if ((channel.isClosed() || !channel.isActive())
+        && program.isolateComputeWork("its call to storage")) {
+      executor.suspendSuperstep();
+    }
   }
 
   private long getCopyBytes() {
@@ -344,9 +353,23 @@ final class WorkerJob {
                 }
               });
     }
-    return channel
-        .getScheduler()
-        .sleepInWork(Failures.getRetryDelayMillis(attemptCount, channel.getIncarnation()));
+    return sleepBeforeRetry(Failures.getRetryDelayMillis(attemptCount, channel.getIncarnation()));
+  }
+
+  /**
+   * An inactive job cannot abort its read, which would lose the partly computed partition. It also
+   * must not retry, because the edges would take memory from the active job.
+   */
+  private boolean sleepBeforeRetry(long delayMillis) {
+    do {
+      if (!channel.isActive()) {
+        channel.getScheduler().scheduleCallback(0, this::isolateComputeWork);
+      }
+      if (!channel.getScheduler().sleepInWork(delayMillis)) {
+        return false;
+      }
+    } while (!channel.isActive() && !channel.isClosed() && !isIdle());
+    return true;
   }
 
   private void closeEpoch() {

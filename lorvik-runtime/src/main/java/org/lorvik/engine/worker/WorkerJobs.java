@@ -56,7 +56,7 @@ final class WorkerJobs {
       previous.deactivateJob();
     }
     activeJobNumber = jobNumber;
-    jobsByNumber.computeIfAbsent(jobNumber, createJob);
+    jobsByNumber.computeIfAbsent(jobNumber, createJob).activateJob();
   }
 
   /**
@@ -71,31 +71,38 @@ final class WorkerJobs {
             .collect(Collectors.toSet());
     lastEndedJobNumber = Math.max(lastEndedJobNumber, lastNumber);
     WorkerJob lastJob = jobsByNumber.remove(lastNumber);
-    closeJobs(this::hasEnded);
+    removeJobs(this::hasEnded).forEach(job -> stopJob(job, () -> {}));
     if (lastJob == null) {
       onStopped.run();
     } else {
-      stoppingJobs.add(lastJob);
-      lastJob.closeJob(
-          () -> {
-            stoppingJobs.remove(lastJob);
-            onStopped.run();
-          });
+      stopJob(lastJob, onStopped);
     }
   }
 
-  /** Gives other jobs new compute threads if an ended job still occupies the current ones. */
-  void isolateEndedJobs() {
+  /** Replaces the compute threads if an inactive or ended job occupies them. */
+  void isolateInactiveJobs() {
+    jobsByNumber.values().forEach(WorkerJob::isolateComputeWork);
     stoppingJobs.forEach(WorkerJob::isolateComputeWork);
   }
 
   /** Drops the state of the selected jobs, without marking them as ended. */
   void closeJobs(LongPredicate isSelected) {
-    for (WorkerJob job : List.copyOf(jobsByNumber.values())) {
-      if (isSelected.test(job.getJobNumber())) {
-        jobsByNumber.remove(job.getJobNumber());
-        job.closeJob(() -> {});
-      }
-    }
+    removeJobs(isSelected).forEach(job -> job.closeJob(() -> {}));
+  }
+
+  private List<WorkerJob> removeJobs(LongPredicate isSelected) {
+    List<WorkerJob> selectedJobs =
+        jobsByNumber.values().stream().filter(job -> isSelected.test(job.getJobNumber())).toList();
+    jobsByNumber.values().removeAll(selectedJobs);
+    return selectedJobs;
+  }
+
+  private void stopJob(WorkerJob job, Runnable onStopped) {
+    stoppingJobs.add(job);
+    job.closeJob(
+        () -> {
+          stoppingJobs.remove(job);
+          onStopped.run();
+        });
   }
 }

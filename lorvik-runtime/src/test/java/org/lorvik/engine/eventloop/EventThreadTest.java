@@ -150,6 +150,27 @@ class EventThreadTest {
     }
   }
 
+  @Test
+  void ownerCanBeIsolatedAgainAfterItsIsolationHasEnded() throws InterruptedException {
+    for (int round = 0; round < 2; round++) {
+      CompletableFuture<Integer> result = new CompletableFuture<>();
+      eventThread.submitComputeWork(
+          "blocked",
+          () -> {
+            events.add(0);
+            return result.join();
+          },
+          events::add,
+          events::add);
+      eventThread.submitComputeWork("next", () -> result.complete(1), _ -> {}, events::add);
+      assertThat(events.take()).isEqualTo(0);
+
+      assertThat(eventThread.isolateComputeWork("blocked")).isTrue();
+      assertThat(events.take()).isEqualTo(1);
+      eventThread.endIsolation("blocked");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void blockedWorkDelaysNoOtherWork(boolean isUnlimited) throws InterruptedException {

@@ -14,6 +14,7 @@ import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lorvik.engine.proto.IoStall;
+import org.lorvik.engine.protocol.IoMonitor;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.storage.BlockingCall;
 import org.lorvik.storage.FileStorage;
@@ -53,6 +54,27 @@ class IoWatchdogTest {
   void probeRepeatsListingAsUnlistedCall(@TempDir Path directory) {
     runProbe(IoStall.newBuilder().setLocation("file:" + directory).setIsListing(true));
     assertThat(listedLocations).containsExactly("file:" + directory);
+  }
+
+  @Test
+  void replacesThreadOfPreviousJobUntilItsCallReturns() {
+    List<BlockingCall> calls = new ArrayList<>();
+    List<Object> blockedThreadCounts = new ArrayList<>();
+    IoMonitor monitor = new IoMonitor(() -> calls, List.of());
+    IoWatchdog watchdog =
+        new IoWatchdog(
+            createProxy(
+                Scheduler.class, (_, _, arguments) -> blockedThreadCounts.add(arguments[0])),
+            new WorkerResources(null, null, null, null, monitor, null, null, null, null, null));
+    try (BlockingCall call = BlockingCall.startRead("file:/graph/edges", 0, 1)) {
+      calls.add(call);
+      watchdog.markPreviousJobCalls();
+      watchdog.markEndedJobCalls();
+    }
+    calls.clear();
+    assertThat(watchdog.checkCalls(1)).isNull();
+
+    assertThat(blockedThreadCounts).startsWith(1, 1).endsWith(0);
   }
 
   private void runProbe(IoStall.Builder stall) {
