@@ -14,6 +14,7 @@ import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.program.ProgramClass;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.ProcessExit;
 import org.lorvik.engine.proto.RunTask;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
@@ -39,6 +40,7 @@ final class WorkerNode implements WorkerNetwork {
   final SimulatedShuffleDisk shuffleDisk;
   final BufferPool pool = new BufferPool();
   private final Cluster cluster;
+  private final long startTicks;
   private final long heapBytes;
   final Worker worker;
   private final ReceivedBlocks receivedBlocks = new ReceivedBlocks();
@@ -60,7 +62,14 @@ final class WorkerNode implements WorkerNetwork {
   /** No coordinator can read the states of its threads. */
   boolean isProcessHidden;
 
-  WorkerNode(Cluster cluster, int host) {
+  /** The coordinators can read its exit record, as on their own host. */
+  boolean isExitRecordReadable;
+
+  /** Its program ends the process, not a fault. */
+  boolean isExitInternal;
+
+  WorkerNode(Cluster cluster, int host, @Nullable ProcessExit previousExit) {
+    this.startTicks = cluster.queue.getTime();
     this.cluster = cluster;
     this.host = host;
     this.heapBytes = cluster.workerHeapBytes;
@@ -72,7 +81,7 @@ final class WorkerNode implements WorkerNetwork {
             // Frames are encoded differently within a host and between hosts.
             .setHost("simulated-" + host / 2)
             .setPort(host)
-            .setStartTicks(cluster.queue.getTime())
+            .setStartTicks(startTicks)
             .setCoreCount(Short.MAX_VALUE)
             .setThreadCount(1 + cluster.queue.random.nextInt(2))
             .setHeapBytes(heapBytes)
@@ -81,7 +90,7 @@ final class WorkerNode implements WorkerNetwork {
             .build();
     this.worker =
         new Worker(
-            new WorkerConfig(info, cluster.scenario.logBudgetBytes()),
+            new WorkerConfig(info, cluster.scenario.logBudgetBytes(), previousExit),
             process,
             this,
             new WorkerResources(
@@ -101,6 +110,10 @@ final class WorkerNode implements WorkerNetwork {
 
   String getId() {
     return "w" + host;
+  }
+
+  ProcessExit getExit() {
+    return ProcessExit.newBuilder().setStartTicks(startTicks).setIsInternal(isExitInternal).build();
   }
 
   void receiveMessage(long connectionId, CoordinatorMessage message) {
@@ -315,7 +328,7 @@ final class WorkerNode implements WorkerNetwork {
     NativeBuffer payload = pool.acquireBuffer(content.length);
     payload.getSegment().copyFrom(MemorySegment.ofArray(content));
     receivedBlocks.addFrame(frame);
-    worker.onFrame(frame.withPayload(payload));
+    worker.onFrame(frame.withPayload(payload.sealContent()));
     if (frame.kind() == Frame.Kind.RELAY_BATCH) {
       cluster.countEvent("relayed frame");
     } else if (frame.kind() == Frame.Kind.BLOCK_MISSING
