@@ -30,6 +30,7 @@ final class FailureClassifier {
           "Not a directory",
           "Is a directory",
           "File name too long",
+          "The maximum path component name limit",
           "Too many levels of symbolic links",
           "Operation not permitted",
           "Read-only file system");
