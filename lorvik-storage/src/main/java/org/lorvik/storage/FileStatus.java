@@ -1,7 +1,9 @@
 package org.lorvik.storage;
 
+import java.io.IOException;
+
 /**
- * A file or directory.
+ * A file, a directory or, only in a listing, an unresolved link.
  *
  * @param size 0 for a directory
  * @param version text that is equal on every machine, and empty for a directory. It or {@code size}
@@ -10,6 +12,8 @@ package org.lorvik.storage;
  */
 public record FileStatus(
     String location, long size, boolean isDirectory, String version, String defect) {
+  private static final String UNRESOLVED_LINK = "it is a link to a missing or inaccessible target";
+
   public FileStatus(String location, long size, boolean isDirectory, String version) {
     this(location, size, isDirectory, version, "");
   }
@@ -17,6 +21,27 @@ public record FileStatus(
   /** Creates a status without a version. */
   public FileStatus(String location, long size, boolean isDirectory) {
     this(location, size, isDirectory, "");
+  }
+
+  static FileStatus createUnresolvedLink(String location) {
+    return new FileStatus(location, 0, false, "", UNRESOLVED_LINK);
+  }
+
+  /** Returns whether this is a link whose target's type, size and version are unknown. */
+  public boolean isUnresolvedLink() {
+    return defect.equals(UNRESOLVED_LINK);
+  }
+
+  /**
+   * Returns this status, or requests that of an unresolved link's target again. The exception of
+   * that request tells a missing target from a denied access or an outage.
+   */
+  public FileStatus requireTarget(Storage storage) throws IOException {
+    return isUnresolvedLink()
+        ? storage
+            .getStatus(location)
+            .orElseThrow(() -> StorageExceptions.createMissingFileException(location))
+        : this;
   }
 
   /**

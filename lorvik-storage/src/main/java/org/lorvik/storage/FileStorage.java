@@ -104,13 +104,7 @@ public final class FileStorage implements Storage {
     List<FileStatus> children = new ArrayList<>();
     for (String name : names) {
       if (name.startsWith(namePrefix) && !TemporaryNames.isTemporary(name)) {
-        Optional<FileStatus> child = getStatus(location + "/" + name);
-        // Omitting a dangling link would silently drop part of an input, unless it is hidden.
-        if (child.isEmpty()
-            && !name.startsWith(".")
-            && Files.isSymbolicLink(toPath(location).resolve(name))) {
-          throw createMissingFileException(location + "/" + name);
-        }
+        Optional<FileStatus> child = getChildStatus(location + "/" + name);
         if (child.isEmpty() && name.indexOf(REPLACEMENT_CHARACTER) >= 0) {
           // No location reaches this entry, which may be a directory.
           children.add(
@@ -121,6 +115,22 @@ public final class FileStorage implements Storage {
       }
     }
     return children;
+  }
+
+  private Optional<FileStatus> getChildStatus(String location) throws IOException {
+    try {
+      return getStatus(location).or(() -> findUnresolvedLink(location));
+    } catch (IOException exception) {
+      return Optional.of(findUnresolvedLink(location).orElseThrow(() -> exception));
+    }
+  }
+
+  private static Optional<FileStatus> findUnresolvedLink(String location) {
+    try (var _ = BlockingCall.startCall(READ, location, 0)) {
+      return Files.isSymbolicLink(toPath(location))
+          ? Optional.of(FileStatus.createUnresolvedLink(location))
+          : Optional.empty();
+    }
   }
 
   @Override

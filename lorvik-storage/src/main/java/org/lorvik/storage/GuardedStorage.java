@@ -41,12 +41,17 @@ public final class GuardedStorage implements ReplicatedStorage {
 
   @Override
   public List<FileStatus> listDirectory(String location) throws IOException {
-    return callRead(location, () -> storage.listDirectory(location), List::isEmpty);
+    return callRead(location, () -> storage.listDirectory(location), GuardedStorage::hasNoFiles);
   }
 
   @Override
   public List<FileStatus> listByPrefix(String location, String namePrefix) throws IOException {
-    return callRead(location, () -> storage.listByPrefix(location, namePrefix), List::isEmpty);
+    return callRead(
+        location, () -> storage.listByPrefix(location, namePrefix), GuardedStorage::hasNoFiles);
+  }
+
+  private static boolean hasNoFiles(List<FileStatus> children) {
+    return children.stream().allMatch(FileStatus::isUnresolvedLink);
   }
 
   @Override

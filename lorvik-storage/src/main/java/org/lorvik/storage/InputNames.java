@@ -35,7 +35,8 @@ public final class InputNames {
   /** Returns whether inputs skip {@code child}. As in Spark, a partition key may start with _. */
   public static boolean isHidden(FileStatus child) {
     String name = child.getName();
+    boolean mayBeDirectory = child.isDirectory() || child.isUnresolvedLink();
     return name.startsWith(".")
-        || (name.startsWith("_") && !(child.isDirectory() && name.contains("=")));
+        || (name.startsWith("_") && !(mayBeDirectory && name.contains("=")));
   }
 }

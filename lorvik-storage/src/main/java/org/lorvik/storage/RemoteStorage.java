@@ -43,11 +43,14 @@ public abstract class RemoteStorage implements Storage, Closeable {
   /** Implements {@link #deleteUncommittedFiles}. */
   protected abstract void discardOutputs(String directory) throws IOException;
 
-  /**
-   * Returns the status of a link's target. Omitting a dangling link would drop part of an input.
-   */
-  protected final FileStatus fetchLinkStatus(String location) throws IOException {
-    return fetchStatus(location).orElseThrow(() -> createMissingFileException(location));
+  /** Returns the status of a link's target, or else an unresolved link. */
+  protected final FileStatus fetchLinkStatus(String location) {
+    try {
+      return fetchStatus(location).orElseGet(() -> FileStatus.createUnresolvedLink(location));
+    } catch (IOException _) {
+      // FileStatus.requireTarget reports the error to a caller that needs the target.
+      return FileStatus.createUnresolvedLink(location);
+    }
   }
 
   @Override

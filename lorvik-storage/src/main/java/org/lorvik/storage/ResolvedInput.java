@@ -1,10 +1,8 @@
 package org.lorvik.storage;
 
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.PatternSyntaxException;
@@ -93,7 +91,18 @@ public final class ResolvedInput {
     for (FileStatus child : listChildren(storage, directory)) {
       if (!InputNames.isHidden(child)
           && (names.isEmpty() || names.getFirst().matcher.test(child.getName()))) {
-        String target = storage.resolveLocation(child.location());
+        String target;
+        try {
+          target = storage.resolveLocation(child.location());
+        } catch (IOException exception) {
+          if (child.isUnresolvedLink()
+              && (exception instanceof PermanentStorageException
+                  || StorageExceptions.isAccessDenied(exception))) {
+            // As in listChildren, the input's reader reports a cycle or a denied access.
+            continue;
+          }
+          throw exception;
+        }
         if (!target.equals(resolvedDirectory + "/" + child.getName())) {
           addPattern(storage, new TreePattern(target, remainingNames), child.location());
         } else if (child.isDirectory()) {
@@ -109,9 +118,6 @@ public final class ResolvedInput {
       return storage.getStatus(location).filter(FileStatus::isDirectory).isPresent()
           ? storage.listDirectory(location)
           : List.of();
-    } catch (NoSuchFileException exception) {
-      // The input cannot be read before a job has written the target of this dangling link.
-      return List.of(new FileStatus(Objects.requireNonNull(exception.getFile()), 0, false));
     } catch (IOException exception) {
       if (StorageExceptions.isAccessDenied(exception)) {
         // Only the workers need the permission to read an input.

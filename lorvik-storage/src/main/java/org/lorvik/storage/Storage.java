@@ -40,7 +40,11 @@ public interface Storage {
     return Locations.canHaveLinks(location) ? resolveLocation(location) : location;
   }
 
-  /** Returns the direct children sorted by name, or an empty list if the directory is missing. */
+  /**
+   * Returns the direct children sorted by name, or an empty list if the directory is missing. A
+   * dangling or inaccessible link is listed too, so a caller that needs a child's content calls
+   * {@link FileStatus#requireTarget}.
+   */
   List<FileStatus> listDirectory(String location) throws IOException;
 
   /** Lists only the children whose name starts with {@code namePrefix}, which can cost less. */
@@ -86,6 +90,7 @@ public interface Storage {
       String sourceDirectory, String targetDirectory, List<String> names) throws IOException {
     Set<String> sourceNames =
         listDirectory(sourceDirectory).stream()
+            .filter(file -> !file.isUnresolvedLink())
             .map(FileStatus::getName)
             .collect(Collectors.toSet());
     for (String name : names) {

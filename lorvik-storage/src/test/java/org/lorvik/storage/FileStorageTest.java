@@ -95,9 +95,33 @@ class FileStorageTest extends StorageContract {
   @Test
   void listingReportsDanglingSymbolicLink(@TempDir Path root) throws IOException {
     Files.createSymbolicLink(root.resolve("link"), root.resolve("missing"));
-    assertThatThrownBy(() -> storage.listDirectory("file:" + root))
+    Files.createSymbolicLink(root.resolve("loop"), root.resolve("loop"));
+    Files.createFile(root.resolve("regular"));
+
+    var children = storage.listDirectory("file:" + root);
+
+    assertThat(children).map(FileStatus::isUnresolvedLink).containsExactly(true, true, false);
+    assertThatThrownBy(() -> children.get(0).requireTarget(storage))
         .isInstanceOf(NoSuchFileException.class)
         .hasMessageContaining("/link");
+    assertThatThrownBy(() -> children.get(1).requireTarget(storage))
+        .isInstanceOf(StorageAccessException.class)
+        .hasMessageContaining("/loop");
+  }
+
+  @Test
+  void inputCoversTargetOfEveryDanglingLink(@TempDir Path root) throws IOException {
+    Path input = Files.createDirectory(root.resolve("input"));
+    Files.createSymbolicLink(input.resolve("a"), root.resolve("first"));
+    Files.createSymbolicLink(input.resolve("b"), input.resolve("b"));
+    Files.createSymbolicLink(input.resolve("c"), root.resolve("second"));
+
+    ResolvedInput resolved = ResolvedInput.resolveInput(storage, "file:" + input);
+
+    for (String name : new String[] {"first", "second"}) {
+      String output = storage.resolveLocation("file:" + root.resolve(name));
+      assertThat(resolved.overlapsDirectory(output, ResolvedInput.OUTPUT_FILE_NAMES)).isTrue();
+    }
   }
 
   @Test

@@ -59,7 +59,6 @@ class NestedLocationsTest {
   void refusesClaimBelowClaimWithoutCreatingDirectory(@TempDir Path directory) throws IOException {
     Storage storage = new RoutingStorage();
     assertThat(acquireClaim(storage, "file:" + directory)).isEmpty();
-    // A dangling link fails a full listing.
     Files.createSymbolicLink(directory.resolve("link"), directory.resolve("missing"));
     assertThat(acquireClaim(storage, "file:" + directory + "/a/b").orElseThrow())
         .contains("is inside another job's output");

@@ -111,10 +111,11 @@ final class InputLister {
     Set<String> names = children.stream().map(FileStatus::getName).collect(Collectors.toSet());
     tables.recordListing(directory, target, names);
     int previousFileCount = files.size();
-    for (FileStatus child : children) {
-      if (InputNames.isHidden(child) || !matcher.test(child.getName())) {
+    for (FileStatus entry : children) {
+      if (InputNames.isHidden(entry) || !matcher.test(entry.getName())) {
         continue;
       }
+      FileStatus child = entry.requireTarget(storage);
       if (child.isDirectory()) {
         checkReadable(child);
         addChildren(child.location(), globs.stream().skip(1).toList());

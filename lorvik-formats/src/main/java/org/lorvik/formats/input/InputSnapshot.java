@@ -173,7 +173,9 @@ public final class InputSnapshot {
     public List<FileStatus> listDirectory(String location) throws IOException {
       List<FileStatus> children = storage.listDirectory(location);
       for (FileStatus child : children) {
-        versionsByLocation.putIfAbsent(child.location(), formatVersion(Optional.of(child)));
+        if (!child.isUnresolvedLink()) {
+          versionsByLocation.putIfAbsent(child.location(), formatVersion(Optional.of(child)));
+        }
       }
       return children;
     }

@@ -128,6 +128,39 @@ class InputListerTest {
     assertThat(readEdges("in", "")).containsExactly("1>2");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "in/*.txt, latest, missing",
+    "in/*.txt, latest, in/latest",
+    "in, _latest, missing",
+    "in, .latest, in/.latest"
+  })
+  void skipsUnresolvedLinkOutsideInput(String input, String name, String target)
+      throws IOException {
+    writeText("in/a.txt", "1 2\n");
+    createLink("in/" + name, target);
+
+    assertThat(readEdges(input, "")).containsExactly("1>2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "in, day/b.txt, missing",
+    "in, day/b.txt, in/day/b.txt",
+    "in, _day=2, missing",
+    "in/day/*.txt, day/b.txt, missing",
+    "in/*/a.txt, latest, missing"
+  })
+  void refusesUnresolvedLinkInsideInput(String input, String name, String target)
+      throws IOException {
+    writeText("in/day/a.txt", "1 2\n");
+    createLink("in/" + name, target);
+
+    assertThatThrownBy(() -> readEdges(input, ""))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("in/" + name);
+  }
+
   @Test
   void readsEachLinkToOneExternalFile() throws IOException {
     writeText("blob", "1 2\n");

@@ -186,6 +186,7 @@ final class LayoutPlanner {
   /** A late publication can leave a manifest whose files were deleted with an identical graph. */
   private boolean hasDataFiles(GraphManifest manifest) throws IOException {
     return context.storage().listDirectory(getSharedDirectory()).stream()
+        .filter(file -> !file.isUnresolvedLink())
         .map(FileStatus::getName)
         .collect(Collectors.toSet())
         .containsAll(StoredGraph.listFileNames(manifest));
