@@ -38,10 +38,17 @@ public final class InProcessMaster implements JobMaster {
         .build();
   }
 
-  /** A digest covers every aggregator, and a later release may add some to a built-in program. */
   @Override
   public boolean canReproduceDigest(SuperstepRecord record) {
-    return record.getAggregatesCount()
-        == Objects.requireNonNull(instance).schema().getAggregators().size();
+    var schema = Objects.requireNonNull(instance).schema();
+    // A label channel sends in every superstep, but the cdlp of 0.1.0 sent nothing in its last.
+    // Only that release's cdlp records lack the remaining superstep count.
+    boolean omitsLabels =
+        record.getHalted()
+            && !record.hasRemainingSuperstepCount()
+            && schema.getChannels().stream()
+                .anyMatch(channel -> channel.hasProperty() && !channel.improvesProperty());
+    // A digest covers every aggregator, and a later release may add some to a built-in program.
+    return !omitsLabels && record.getAggregatesCount() == schema.getAggregators().size();
   }
 }
