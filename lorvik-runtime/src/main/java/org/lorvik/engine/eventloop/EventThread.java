@@ -176,6 +176,11 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   }
 
   @Override
+  public void endIsolation(Object owner) {
+    isolatedExecutorsByOwner.remove(owner);
+  }
+
+  @Override
   public void setBlockedThreadCount(int count) {
     ThreadPoolExecutor pool = requireNonNull(executorsByKind.get(ExecutorKind.CONCURRENT));
     int threadCount = Math.addExact(concurrentThreadCount, count);
@@ -261,7 +266,7 @@ public final class EventThread implements Scheduler, Executor, AutoCloseable {
   }
 
   /** The state may be inconsistent, and the cluster recovers from a crash. */
-  private static void haltProcess(Throwable failure) {
+  public static void haltProcess(Throwable failure) {
     try {
       LoggerFactory.getLogger(EventThread.class).error("halting the process", failure);
     } finally {
