@@ -158,6 +158,11 @@ public final class GuardedStorage implements ReplicatedStorage {
   }
 
   @Override
+  public boolean isOpenForWriting(String location) throws IOException {
+    return storage.isOpenForWriting(location);
+  }
+
+  @Override
   public Map<String, Long> countBytesByHost(String location, long offset, long length)
       throws IOException {
     return storage.countBytesByHost(location, offset, length);

@@ -35,6 +35,11 @@ public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
   }
 
   @Override
+  public boolean isOpenForWriting(String location) throws IOException {
+    return getBackend(location).isOpenForWriting(location);
+  }
+
+  @Override
   public Map<String, Long> countBytesByHost(String location, long offset, long length)
       throws IOException {
     return getBackend(location).countBytesByHost(location, offset, length);

@@ -141,6 +141,11 @@ public interface Storage {
     return getStatus(location).map(FileStatus::getIdentity).orElse("");
   }
 
+  /** Returns whether the backend knows that a writer has the file open, which only HDFS does. */
+  default boolean isOpenForWriting(String location) throws IOException {
+    return false;
+  }
+
   /** Returns a checksum of a file's content, if the backend can supply one without a download. */
   default Optional<String> findChecksum(String location) throws IOException {
     return Optional.empty();

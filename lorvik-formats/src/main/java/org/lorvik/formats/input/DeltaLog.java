@@ -84,6 +84,10 @@ final class DeltaLog {
     return log;
   }
 
+  String getTableLocation() {
+    return table;
+  }
+
   Set<String> getCurrentFiles() {
     return filesByLocation.keySet();
   }

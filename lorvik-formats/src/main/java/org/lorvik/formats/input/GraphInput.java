@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Gatherers;
+import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.formats.EdgeSink;
@@ -43,21 +45,32 @@ public final class GraphInput {
     InputOptions userOptions = InputOptions.create(options, isVertexFile);
     List<ListedFile> files = InputLister.listFiles(storage, location, userOptions);
     InputOptions tableOptions = HivePartitions.selectKeys(files, userOptions);
+    Set<String> rejectedLocations = RejectedFiles.findLocations(files, userOptions);
+    List<ListedFile> acceptedFiles =
+        files.stream().filter(file -> !rejectedLocations.contains(file.location())).toList();
+    IdType idType = detectIdType(storage, acceptedFiles, tableOptions);
     InputOptions resolvedOptions =
-        ParquetReader.detectBinaryIds(
-            storage, files, tableOptions.withIdType(detectIdType(storage, files, tableOptions)));
+        ParquetReader.detectBinaryIds(storage, acceptedFiles, tableOptions.withIdType(idType));
     return splitFiles(storage, files, resolvedOptions, targetBytes);
   }
 
   static List<InputSplit> splitFiles(
       Storage storage, List<ListedFile> files, InputOptions options, long targetBytes)
       throws IOException {
+    Set<String> rejectedLocations = RejectedFiles.findLocations(files, options);
+    InputOptions rejectedOptions = options.withValue(RejectedFiles.OPTION, "true");
+    IOFunction<ListedFile, List<InputSplit>> splitter =
+        file ->
+            splitFile(
+                storage,
+                file,
+                rejectedLocations.contains(file.location()) ? rejectedOptions : options,
+                targetBytes);
     try {
       return files.stream()
           .gather(
               Gatherers.mapConcurrent(
-                  CONCURRENT_REQUEST_COUNT,
-                  file -> Uncheck.get(() -> splitFile(storage, file, options, targetBytes))))
+                  CONCURRENT_REQUEST_COUNT, file -> Uncheck.apply(splitter, file)))
           .flatMap(List::stream)
           .toList();
     } catch (UncheckedIOException exception) {
@@ -102,9 +115,14 @@ public final class GraphInput {
       Storage storage, ListedFile file, InputOptions inputOptions, long targetBytes)
       throws IOException {
     InputOptions options = HivePartitions.addFileOptions(file, inputOptions);
+    if (!options.isTrue(RejectedFiles.OPTION)) {
+      file.checkClosed(storage);
+    } else if (file.size() == 0) {
+      return List.of();
+    }
     if (file.size() <= targetBytes
         || file.location().matches(".*\\.(gz|zst|bz2)")
-        || !new InputFile(storage, file.location(), options).isSplittable()) {
+        || !isSplittable(storage, file.location(), options)) {
 
       if (file.size() == 0 && file.location().matches(".*\\.(gz|zst|bz2|deflate|parquet|graph)")) {
         throw new InvalidInputException(file.location() + ": the file is truncated to 0 bytes");
@@ -123,6 +141,14 @@ public final class GraphInput {
               file.location(), offset, Math.min(targetBytes, file.size() - offset), options));
     }
     return splits;
+  }
+
+  private static boolean isSplittable(Storage storage, String location, InputOptions options)
+      throws IOException {
+    return options.isTrue(RejectedFiles.OPTION)
+        ? RejectedFiles.readIfIntact(storage, location, options, InputFile::isSplittable)
+            .orElse(false)
+        : new InputFile(storage, location, options).isSplittable();
   }
 
   /** Returns the id type, which is the same for all splits of one input. */
@@ -170,7 +196,29 @@ public final class GraphInput {
       @Nullable EdgeSink sink,
       @Nullable StringEdgeSink stringSink)
       throws IOException {
-    InputFile file = new InputFile(storage, split.location(), split.decodeOptions());
+    InputOptions options = split.decodeOptions();
+    if (!RejectedFiles.isRejectedSplit(storage, split)) {
+      return readRange(new InputFile(storage, split.location(), options), split, sink, stringSink);
+    }
+    DroppedRows droppedRows =
+        RejectedFiles.readIfIntact(
+                storage,
+                split.location(),
+                options,
+                file ->
+                    file.isParquet()
+                        ? RejectedFiles.countParquetRows(file, split)
+                        : readRange(file, split, sink, stringSink).droppedRows())
+            .orElseGet(() -> new DroppedRows(options.values()));
+    return new SplitSummary("", -1, 0, null, droppedRows);
+  }
+
+  private static SplitSummary readRange(
+      InputFile file,
+      InputSplit split,
+      @Nullable EdgeSink sink,
+      @Nullable StringEdgeSink stringSink)
+      throws IOException {
     long endOffset =
         file.options.isTrue("is_whole_file") ? Long.MAX_VALUE : split.offset() + split.length();
     SplitOutput output = new SplitOutput(sink, stringSink, file.options);

@@ -28,6 +28,9 @@ final class HivePartitions {
   /** An internal option: the filter's columns that the file's table has. */
   private static final String TABLE_COLUMNS_OPTION = "table_columns";
 
+  /** An internal option: the file's directory relative to its table. Older splits lack it. */
+  private static final String TABLE_DIRECTORY_OPTION = "table_directory";
+
   /** Keys that divide a table by time or size, and so are neither ids nor weights. */
   private static final Pattern BATCH_KEY =
       Pattern.compile(
@@ -117,14 +120,19 @@ final class HivePartitions {
         .equals(List.copyOf(parseLocation(file.location(), false).entrySet()))) {
       options = options.withValue(TARGET_OPTION, directory);
     }
-    List<String> columns = file.tableColumns();
-    return columns == null
+    ListedFile.TableEntry entry = file.tableEntry();
+    if (entry == null) {
+      return options;
+    }
+    String columns =
+        entry.columnNames().stream()
+            .filter(name -> RowCondition.isFilterColumn(name, inputOptions))
+            .collect(Collectors.joining("\n"));
+    options = options.withValue(TABLE_COLUMNS_OPTION, columns);
+    return columns.isEmpty()
         ? options
         : options.withValue(
-            TABLE_COLUMNS_OPTION,
-            columns.stream()
-                .filter(name -> RowCondition.isFilterColumn(name, inputOptions))
-                .collect(Collectors.joining("\n")));
+            TABLE_DIRECTORY_OPTION, entry.path().substring(0, entry.path().lastIndexOf('/') + 1));
   }
 
   static boolean isTableFile(InputOptions fileOptions) {
@@ -136,16 +144,33 @@ final class HivePartitions {
    * null's text if its table gained the column later. Returns null if there is no such column.
    */
   static @Nullable String findValue(InputFile file, String key) {
-    String value = parseFile(file, false).get(key);
-    return value == null
-            && file.options.getValue(TABLE_COLUMNS_OPTION).lines().anyMatch(key::equalsIgnoreCase)
-        ? PartitionColumn.NULL_TEXT
-        : value;
+    if (file.options.getValue(TABLE_COLUMNS_OPTION).lines().noneMatch(key::equalsIgnoreCase)) {
+      return parseFile(file, false).get(key);
+    }
+    // A table's columns match in any case, and no directory above the table holds their values.
+    Map<String, String> values =
+        file.options.hasValue(TABLE_DIRECTORY_OPTION)
+            ? parseLocation(file.options.getValue(TABLE_DIRECTORY_OPTION), false)
+            : parseFile(file, false);
+    return values.entrySet().stream()
+        .filter(entry -> entry.getKey().equalsIgnoreCase(key))
+        .map(Map.Entry::getValue)
+        .reduce((_, innerValue) -> innerValue)
+        .orElse(PartitionColumn.NULL_TEXT);
   }
 
   /** Returns a test for the locations whose partition directories the option filter rejects. */
   static Predicate<String> createRejectionTest(InputOptions options) {
-    List<RowCondition> conditions = RowCondition.parseFilter(options);
+    return createRejectionTest(options, List.of());
+  }
+
+  /** Ignores the conditions on {@code storedNames}, since a stored column overrides a key. */
+  static Predicate<String> createRejectionTest(InputOptions options, List<String> storedNames) {
+    List<RowCondition> conditions =
+        RowCondition.parseFilter(options).stream()
+            .filter(
+                condition -> storedNames.stream().noneMatch(condition.columnName::equalsIgnoreCase))
+            .toList();
     return location -> {
       Map<String, String> values = parseLocation(location, false);
       return conditions.stream()

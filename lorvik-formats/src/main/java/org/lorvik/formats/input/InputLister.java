@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.InputNames;
@@ -24,6 +25,10 @@ final class InputLister {
 
   /** Hadoop's and Spark's committers delete these directories before they write _SUCCESS. */
   private static final Pattern STAGING_NAME = Pattern.compile("_temporary|\\.spark-staging-.*");
+
+  /** The directories of a job or task attempt, which a commit removes from a staged path. */
+  private static final Pattern ATTEMPT_PREFIX =
+      Pattern.compile("^(.*/)?_?(attempt|task)_[^/=]*/|^\\d+/");
 
   /** {@code hadoop fs -put} renames a file once it is complete. */
   private static final String COPYING_SUFFIX = "._COPYING_";
@@ -45,25 +50,16 @@ final class InputLister {
       throws IOException {
     InputLister lister = new InputLister(storage, options);
     Optional<FileStatus> root = storage.getStatus(location);
-    List<String> globs = InputNames.listGlobComponents(location);
-    if (root.isPresent()) {
-      lister.addTree(root.get());
-    } else if (!globs.isEmpty()) {
-      String prefix = InputNames.getFixedPrefix(location);
-      if (storage.getStatus(prefix).filter(status -> !status.isDirectory()).isPresent()) {
-        throw new InvalidInputException(location + ": " + prefix + " is a file, not a directory");
-      }
-      lister.addChildren(prefix, globs);
-    } else {
-      Optional<FileStatus> graph = storage.getStatus(location + BvGraphReader.EXTENSION);
-      if (graph.isPresent()) {
-        lister.addTree(graph.get());
-      }
+    lister.addInput(location, root);
+    boolean mayBeTable = root.isEmpty() || root.get().isDirectory();
+    if (mayBeTable && lister.tables.readLogs(lister.files)) {
+      // Only a listing that follows a commit is certain to have all its files, in their final size.
+      lister.files.clear();
+      lister.fileLinks.clear();
+      lister.addInput(location, root);
     }
     List<ListedFile> files =
-        root.isEmpty() || root.get().isDirectory()
-            ? lister.tables.selectCurrentFiles(lister.files)
-            : lister.files;
+        mayBeTable ? lister.tables.selectCurrentFiles(lister.files) : lister.files;
     lister.checkFiles(files);
     if (files.isEmpty()) {
       throw new InvalidInputException(
@@ -83,6 +79,24 @@ final class InputLister {
               + ": the input mixes a BVGraph with other files; give one .graph file as the input");
     }
     return files;
+  }
+
+  private void addInput(String location, Optional<FileStatus> root) throws IOException {
+    List<String> globs = InputNames.listGlobComponents(location);
+    if (root.isPresent()) {
+      addTree(root.get());
+    } else if (!globs.isEmpty()) {
+      String prefix = InputNames.getFixedPrefix(location);
+      if (storage.getStatus(prefix).filter(status -> !status.isDirectory()).isPresent()) {
+        throw new InvalidInputException(location + ": " + prefix + " is a file, not a directory");
+      }
+      addChildren(prefix, globs);
+    } else {
+      Optional<FileStatus> graph = storage.getStatus(location + BvGraphReader.EXTENSION);
+      if (graph.isPresent()) {
+        addTree(graph.get());
+      }
+    }
   }
 
   private static boolean isBvGraph(ListedFile file) {
@@ -129,6 +143,9 @@ final class InputLister {
     if (globs.isEmpty() || files.size() > previousFileCount) {
       checkCommitted(directory, names);
     }
+    if (!globs.isEmpty()) {
+      checkPendingMatches(target, children, names.contains("_SUCCESS"), globs);
+    }
     openDirectoryTargets.remove(target);
   }
 
@@ -160,6 +177,62 @@ final class InputLister {
         }
       }
     }
+  }
+
+  /** Refuses a writer's leftover among {@code children} whose commit may add a match of globs. */
+  private void checkPendingMatches(
+      String target, List<FileStatus> children, boolean hasSuccessMarker, List<String> globs)
+      throws IOException {
+    for (FileStatus child : children) {
+      String name = child.getName();
+      boolean isPending =
+          name.endsWith(COPYING_SUFFIX)
+              ? globs.size() == 1
+                  && !InputNames.isHidden(child)
+                  && compileGlob(target, globs)
+                      .test(name.substring(0, name.length() - COPYING_SUFFIX.length()))
+              : !hasSuccessMarker
+                  && child.isDirectory()
+                  && STAGING_NAME.matcher(name).matches()
+                  && TableFormats.testIfPermitted(() -> mayCommitMatch(child.location(), globs));
+      if (isPending && tables.findTable(target).isEmpty()) {
+        refuseUnfinishedWrite(child.location());
+      }
+    }
+  }
+
+  /** Before a writer has staged its first file, any name with a wildcard may match that file. */
+  private boolean mayCommitMatch(String stagingDirectory, List<String> globs) throws IOException {
+    if (isRejectedByFilter.test(stagingDirectory)) {
+      return false;
+    }
+    List<List<String>> paths = new ArrayList<>();
+    addStagedPaths(stagingDirectory, stagingDirectory, paths);
+    if (paths.isEmpty()) {
+      return !InputNames.listGlobComponents("/" + globs.getFirst()).isEmpty();
+    }
+    List<Predicate<String>> matchers =
+        globs.stream().map(glob -> compileGlob(stagingDirectory, List.of(glob))).toList();
+    return paths.stream().anyMatch(path -> matchesPath(path, matchers));
+  }
+
+  /** Adds the path components, below {@code root}, of each visible file in {@code directory}. */
+  private void addStagedPaths(String root, String directory, List<List<String>> paths)
+      throws IOException {
+    for (FileStatus child : storage.listDirectory(directory)) {
+      if (child.isDirectory()) {
+        addStagedPaths(root, child.location(), paths);
+      } else if (!InputNames.isHidden(child)) {
+        String path = child.location().substring(root.length() + 1);
+        paths.add(List.of(ATTEMPT_PREFIX.matcher(path).replaceFirst("").split("/", -1)));
+      }
+    }
+  }
+
+  private static boolean matchesPath(List<String> path, List<Predicate<String>> matchers) {
+    return path.size() >= matchers.size()
+        && IntStream.range(0, matchers.size())
+            .allMatch(index -> matchers.get(index).test(path.get(index)));
   }
 
   private void refuseUnfinishedWrite(String location) {

@@ -35,6 +35,19 @@ public final class InputSnapshot {
     this.storage = storage;
   }
 
+  /** Returns {@code storage} without version checks, if it is a view of {@link #readFiles}. */
+  static Storage getUncheckedStorage(Storage storage) {
+    return storage instanceof CheckedStorage view ? view.getSnapshot().storage : storage;
+  }
+
+  /** Replaces the version of an unread table file, which a listing before its commit has pinned. */
+  static void pinCommittedVersion(Storage storage, FileStatus file) {
+    if (storage instanceof CheckedStorage view
+        && !view.getSnapshot().readLocations.contains(file.location())) {
+      view.getSnapshot().versionsByLocation.put(file.location(), formatVersion(Optional.of(file)));
+    }
+  }
+
   /** Returns the pinned versions of the files that reading {@code split} opens. */
   public List<String> getVersions(InputSplit split) throws IOException {
     List<String> versions = new ArrayList<>();
@@ -95,6 +108,9 @@ public final class InputSnapshot {
     }
     Predicate<String> isRejected = HivePartitions.createRejectionTest(options);
     for (ListedFile file : InputLister.listFiles(storage, location, options)) {
+      if (file.size() == 0 && !isRejected.test(file.location())) {
+        file.checkClosed(storage);
+      }
       // An empty file has no split.
       if ((plannedLocations.remove(file.location()) || file.size() > 0)
           && !isRejected.test(file.location())) {
@@ -154,6 +170,15 @@ public final class InputSnapshot {
 
   /** Checks after every request, so that a replacement is also detected if it is undone later. */
   private final class CheckedStorage implements Storage {
+    InputSnapshot getSnapshot() {
+      return InputSnapshot.this;
+    }
+
+    @Override
+    public boolean isOpenForWriting(String location) throws IOException {
+      return storage.isOpenForWriting(location);
+    }
+
     @Override
     public Optional<FileStatus> getStatus(String location) throws IOException {
       return checkVersion(location);

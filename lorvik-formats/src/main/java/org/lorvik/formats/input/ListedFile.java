@@ -10,15 +10,27 @@ import org.lorvik.storage.Storage;
  * A file of an input.
  *
  * @param target the location without symbolic links
- * @param tableColumns the column names of the file's Delta Lake table, or null outside a table
+ * @param tableEntry null outside a Delta Lake table
  */
-record ListedFile(FileStatus status, String target, @Nullable List<String> tableColumns) {
+record ListedFile(FileStatus status, String target, @Nullable TableEntry tableEntry) {
+  /** The file's {@code path} relative to its table, and the columns of the table's schema. */
+  record TableEntry(String path, List<String> columnNames) {}
+
   String location() {
     return status.location();
   }
 
   long size() {
     return status.size();
+  }
+
+  /** Refuses a file that is open for writing, whose listed size omits its last block on HDFS. */
+  void checkClosed(Storage storage) throws IOException {
+    if (tableEntry == null && storage.isOpenForWriting(target)) {
+      throw new InvalidInputException(
+          "the input is incomplete: %s is open for writing; run the job after the writer has closed it, or run 'hdfs debug recoverLease -path' on it if the writer has ended"
+              .formatted(location()));
+    }
   }
 
   InputFile openFile(Storage storage, InputOptions inputOptions) throws IOException {

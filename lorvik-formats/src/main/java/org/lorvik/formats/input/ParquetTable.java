@@ -44,8 +44,7 @@ final class ParquetTable {
         storedColumns.stream().map(column -> column.fieldPath().toString()).distinct().count()
             < storedColumns.size();
     for (ColumnSchema column : storedColumns) {
-      String path = column.fieldPath().toString();
-      names.add(column.maxRepetitionLevel() == 0 ? path : LIST_LEVELS.matcher(path).replaceAll(""));
+      names.add(getColumnName(column));
     }
     filter = RowFilter.resolveColumns(file, names);
     addPartitionColumns();
@@ -75,6 +74,11 @@ final class ParquetTable {
       term.condition().hasBooleanType =
           storedColumns.get(term.index()).type() == PhysicalType.BOOLEAN;
     }
+  }
+
+  static String getColumnName(ColumnSchema column) {
+    String path = column.fieldPath().toString();
+    return column.maxRepetitionLevel() == 0 ? path : LIST_LEVELS.matcher(path).replaceAll("");
   }
 
   /** Refuses an ambiguous key of a link's target as an id, and makes it a problem as a weight. */

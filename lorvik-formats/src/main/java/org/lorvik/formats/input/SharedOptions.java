@@ -60,7 +60,15 @@ public final class SharedOptions {
 
   private static List<String> listApplicableOptions(Storage storage, InputSplit split)
       throws IOException {
-    InputFile file = new InputFile(storage, split.location(), split.decodeOptions());
+    InputOptions options = split.decodeOptions();
+    return options.isTrue(RejectedFiles.OPTION)
+        ? RejectedFiles.readIfIntact(
+                storage, split.location(), options, SharedOptions::listFileOptions)
+            .orElse(List.of())
+        : listFileOptions(new InputFile(storage, split.location(), options));
+  }
+
+  private static List<String> listFileOptions(InputFile file) throws IOException {
     boolean isText = !file.isParquet() && !file.isBvGraph();
     List<String> names = new ArrayList<>();
     for (String name : NAMES) {

@@ -42,6 +42,14 @@ final class TableFormats {
     namesByDirectory.put(directory, childNames);
   }
 
+  /** Fixes the version of each table that contains {@code files}. Returns whether there is one. */
+  boolean readLogs(List<ListedFile> files) throws IOException {
+    for (ListedFile file : files) {
+      var _ = findTable(getParent(locateInTable(file)));
+    }
+    return !getLogs().isEmpty();
+  }
+
   /** Omits the files outside a Delta Lake table's current version, and refuses other tables. */
   List<ListedFile> selectCurrentFiles(List<ListedFile> files) throws IOException {
     List<ListedFile> currentFiles = new ArrayList<>();
@@ -51,11 +59,20 @@ final class TableFormats {
       if (table.isEmpty()) {
         currentFiles.add(file);
       } else if (table.get().getCurrentFiles().contains(location)) {
-        currentFiles.add(
-            new ListedFile(file.status(), file.target(), table.get().getColumnNames()));
+        InputSnapshot.pinCommittedVersion(storage, file.status());
+        String path = location.substring(table.get().getTableLocation().length() + 1);
+        var entry = new ListedFile.TableEntry(path, table.get().getColumnNames());
+        currentFiles.add(new ListedFile(file.status(), file.target(), entry));
       }
     }
+    for (DeltaLog log : getLogs()) {
+      log.getCurrentFiles().forEach(location -> checkNotMissing(log.getTableLocation(), location));
+    }
     return currentFiles;
+  }
+
+  private List<DeltaLog> getLogs() {
+    return tablesByDirectory.values().stream().flatMap(Optional::stream).distinct().toList();
   }
 
   static InvalidInputException createError(String table, String description) {
@@ -95,9 +112,8 @@ final class TableFormats {
 
   private Optional<DeltaLog> readTable(String directory) throws IOException {
     if (hasChild(directory, DeltaLog.DIRECTORY)) {
-      DeltaLog log = DeltaLog.readLog(storage, directory);
-      log.getCurrentFiles().forEach(location -> checkNotMissing(directory, location));
-      return Optional.of(log);
+      // A commit is immutable, but its ctime changes if its writer publishes it as a hard link.
+      return Optional.of(DeltaLog.readLog(InputSnapshot.getUncheckedStorage(storage), directory));
     } else if (hasChild(directory, HUDI_DIRECTORY)) {
       throw createError(directory, "an Apache Hudi table");
     } else if (hasIcebergMetadata(directory)) {
@@ -136,7 +152,7 @@ final class TableFormats {
   }
 
   /** Credentials often cover only the input's own prefix. */
-  private static boolean testIfPermitted(IOSupplier<Boolean> condition) throws IOException {
+  static boolean testIfPermitted(IOSupplier<Boolean> condition) throws IOException {
     try {
       return condition.get();
     } catch (IOException exception) {

@@ -10,6 +10,8 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.function.IOFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -167,10 +169,7 @@ class InputListerTest {
           }
           return method.invoke(files, arguments);
         };
-    storage =
-        (Storage)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Storage.class}, denyAncestors);
+    storage = createProxy(denyAncestors);
 
     assertThat(readEdges("in", "")).containsExactly("1>2");
   }
@@ -192,6 +191,78 @@ class InputListerTest {
     assertThat(readEdges("in/*/a", "")).containsExactly("1>2");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "*/*/*.csv, h=1/b.csv._COPYING_, true",
+    "*/*/*.csv, h=1/b.log._COPYING_, false",
+    "*/*/*.csv, b.csv._COPYING_, false",
+    "*/*/*.csv, h=1/_temporary/0/_temporary/attempt_1_m_0/b.csv, true",
+    "*/*/*.csv, h=1/_temporary/0/task_1_m_0/b.json, false",
+    "*/*/*.csv, h=1/_temporary/0/.hidden, true",
+    "*/*/a.csv, h=1/_temporary/0/.hidden, false",
+    "*/h=1/*.csv, _temporary/0/task_1_m_0/h=1/b.csv, true",
+    "*/h=1/*.csv, _temporary/0/task_1_m_0/h=2/b.csv, false",
+    "*/h=1, .spark-staging-1/h=1/b.csv, true",
+    "*/*/*.csv, h=1/_staging-job.claim/_owner, false"
+  })
+  void refusesUnfinishedWriteThatMayMatchGlob(String glob, String path, boolean isRefused)
+      throws IOException {
+    writeText("in/day=1/h=1/a.csv", "1,2\n");
+    writeText("in/day=2/" + path, "");
+
+    if (isRefused) {
+      assertThatThrownBy(() -> readEdges("in/" + glob, "")).hasMessageContaining("not finished");
+    }
+    assertThat(readEdges("in/" + glob, isRefused ? "filter=day=1" : "")).containsExactly("1>2");
+  }
+
+  @Test
+  void readsDeltaTableThatGainsCommitDuringEveryListing() throws IOException {
+    Storage files = storage;
+    AtomicInteger nextVersion = new AtomicInteger();
+    writeText("table/0", "0 ");
+    createParents("table/_delta_log/0");
+    InvocationHandler commitBeforeLogListing =
+        (_, method, arguments) -> {
+          if (method.getName().equals("listDirectory")
+              && arguments[0].toString().endsWith("_delta_log")) {
+            int version = nextVersion.getAndIncrement();
+            writeText("table/" + version, version + " 8\n");
+            writeText("table/new" + version, version + " 9\n");
+            writeText("table/" + (version + 1), "0 ");
+            writeText(
+                "table/_delta_log/%020d.json".formatted(version),
+                "{'add':{'path':'%d'}}\n{'add':{'path':'new%d'}}"
+                    .formatted(version, version)
+                    .replace('\'', '"'));
+          }
+          return method.invoke(files, arguments);
+        };
+    InputSnapshot snapshot = new InputSnapshot(createProxy(commitBeforeLogListing));
+    IOFunction<Storage, List<String>> reader =
+        view -> RecordedGraph.readInput(view, getLocation("table"), "", 1 << 20).edges;
+
+    assertThat(snapshot.readFiles(reader)).containsExactly("0>8", "0>9");
+    assertThat(snapshot.readFiles(reader)).containsExactly("0>8", "1>8", "0>9", "1>9");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "3 4\n"})
+  void refusesOpenFileUnlessFiltered(String content) throws IOException {
+    writeText("in/day=1/a", "1 2\n");
+    writeText("in/day=2/open", content);
+    Storage files = storage;
+    storage =
+        createProxy(
+            (_, method, arguments) ->
+                method.getName().equals("isOpenForWriting")
+                    ? arguments[0].toString().endsWith("/open")
+                    : method.invoke(files, arguments));
+
+    assertThatThrownBy(() -> readEdges("in", "")).hasMessageContaining("open for writing");
+    assertThat(readEdges("in", "filter=day=1")).containsExactly("1>2");
+  }
+
   @Test
   void ignoresStagingDirectoryBesideSuccessMarker() throws IOException {
     writeText("in/a", "1 2\n");
@@ -199,6 +270,12 @@ class InputListerTest {
     writeText("in/_SUCCESS", "");
 
     assertThat(readEdges("in", "")).containsExactly("1>2");
+  }
+
+  private Storage createProxy(InvocationHandler handler) {
+    return (Storage)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {Storage.class}, handler);
   }
 
   private void runShell(String command) throws Exception {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.lorvik.formats.EdgeSink;
 import org.lorvik.storage.FileStorage;
 import org.lorvik.storage.Storage;
 
@@ -87,6 +88,29 @@ class InputSnapshotTest {
 
     assertThatThrownBy(() -> snapshot.checkListing(directory, false, splits))
         .hasMessageStartingWith(location + ": the file changed during the import");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void ignoresChangeInRejectedPartition(Change change) throws IOException {
+    Path table = file.getParent();
+    Files.writeString(Files.createDirectory(table.resolve("day=2")).resolve("edges"), "5 6\n");
+    file = Files.move(file, Files.createDirectory(table.resolve("day=1")).resolve("edges"));
+    String directory = "file:" + table;
+    InputSnapshot snapshot = new InputSnapshot(new FileStorage());
+    List<InputSplit> splits =
+        snapshot.readFiles(
+            storage ->
+                GraphInput.planSplits(storage, directory, false, Map.of("filter", "day=2"), 100));
+    changeFile(change);
+
+    RecordedGraph graph = new RecordedGraph();
+    for (InputSplit split : splits) {
+      snapshot.readFiles(storage -> GraphInput.readSplit(storage, split, (EdgeSink) graph));
+    }
+    snapshot.checkListing(directory, false, splits);
+
+    assertThat(graph.edges).containsExactly("5>6");
   }
 
   @Test

@@ -231,6 +231,57 @@ class TableDirectoriesTest {
         .hasMessageContaining("no column 'span'");
   }
 
+  @Test
+  void readsDeltaColumnInAnyCaseOnlyFromDirectoriesOfTable() throws IOException {
+    writeRow("lang=en/t/Spam=0/a", "source,target", 1, 2);
+    writeRow("lang=en/t/Spam=1/a", "source,target", 2, 3);
+    writeText(
+        "lang=en/t/_delta_log/%020d.json".formatted(0),
+        """
+        {"metaData":{"schemaString":"{'fields':[{'name':'Spam'},{'name':'lang'}]}"}}
+        {"add":{"path":"Spam=0/a"}}
+        {"add":{"path":"Spam=1/a"}}
+        """
+            .replace("'", "\\\""));
+
+    assertThat(readEdges("/lang=en/t", "filter=spam!=1")).containsExactly("1>2");
+    assertThat(readEdges("/lang=en/t", "filter=lang=en")).isEmpty();
+    assertThat(readEdges("/lang=en/t", "filter=lang=null")).containsExactly("1>2", "2>3");
+  }
+
+  @Property(seed = "1", tries = 100)
+  void ignoresIncompleteFileInRejectedPartition(
+      @ForAll @IntRange(max = 100) int percentage, @ForAll boolean isFirst, @ForAll boolean isSplit)
+      throws IOException {
+    storage.deleteRecursively(TABLE);
+    writeRow("day=2/a.parquet", "source,target", 1, 2);
+    byte[] content = ParquetFiles.writeRow("source,target", 3, 4);
+    int length = content.length * percentage / 100;
+    storage.writeFile(
+        TABLE + (isFirst ? "/day=1" : "/day=3") + "/a.parquet", Arrays.copyOf(content, length));
+
+    RecordedGraph graph =
+        RecordedGraph.readInput(
+            storage, TABLE, "filter=day=2 comments=false", isSplit ? 50 : 1 << 20);
+
+    assertThat(graph.edges).containsExactly("1>2");
+    if (percentage > 10) {
+      assertThat(graph.filteredCount).isEqualTo(percentage / 100);
+    }
+  }
+
+  @Test
+  void checksFileWhoseStoredColumnOverridesRejectedKey() throws IOException {
+    writeText("day=1/a.csv", "source,target,day\n1,2,1\n");
+    writeText("day=2/a.csv", "source,target,day\n3,4,1\n");
+    assertThat(readEdges("", "filter=day=1")).containsExactly("1>2", "3>4");
+
+    writeText("day=2/b.csv", "source,target,day\n5,,1\n");
+    assertThatThrownBy(() -> readEdges("", "filter=day=1")).hasMessageContaining("b.csv");
+    writeText("day=2/c.parquet", "");
+    assertThatThrownBy(() -> readEdges("/day=2", "filter=day=1")).hasMessageContaining("truncated");
+  }
+
   @Property(seed = "1", tries = 50)
   void readsExactlyTheFilesThatDeltaCommitsLeave(
       @ForAll @Size(max = 12) List<@IntRange(min = 1, max = 4) Integer> toggledFiles)

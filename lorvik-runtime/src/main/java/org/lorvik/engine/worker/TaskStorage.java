@@ -216,6 +216,11 @@ final class TaskStorage implements Storage, RunDirectories {
   }
 
   @Override
+  public boolean isOpenForWriting(String location) throws IOException {
+    return storage.isOpenForWriting(location);
+  }
+
+  @Override
   public Map<String, Long> countBytesByHost(String location, long offset, long length)
       throws IOException {
     return storage.countBytesByHost(location, offset, length);

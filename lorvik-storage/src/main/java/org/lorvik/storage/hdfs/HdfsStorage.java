@@ -46,6 +46,7 @@ import org.apache.hadoop.net.NetUtils;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.security.SecurityUtil;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.storage.BlockingCall;
 import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Locations;
@@ -136,6 +137,20 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
       throw translateFailure(location, exception);
     }
     return children;
+  }
+
+  @Override
+  public boolean isOpenForWriting(String location) throws IOException {
+    return callBackend(
+        "access",
+        location,
+        () -> {
+          try (var _ = BlockingCall.startRead(location, 0, 0)) {
+            return !getFileSystem(location).isFileClosed(toPath(location));
+          } catch (FileNotFoundException _) {
+            return false;
+          }
+        });
   }
 
   @Override
