@@ -39,6 +39,7 @@ final class ClusterState {
   private boolean hasLeaderYielded;
   private long peakPartitionBytes;
   private long peakWorkerBytes;
+  private long peakThreadBytes;
 
   ClusterState(ClusterSnapshot snapshot) {
     clusterName = snapshot.getClusterName();
@@ -52,10 +53,10 @@ final class ClusterState {
     lastJobNumber = snapshot.getLastJobNumber();
     lastEpoch = snapshot.getLastEpoch();
     hasLeaderYielded = snapshot.getHasLeaderYielded();
-    peakWorkerBytes =
-        Stream.concat(workers.values().stream(), lostWorkers.values().stream())
-            .mapToLong(WorkerInfo::getMemoryBytes)
-            .reduce(snapshot.getPeakWorkerBytes(), Math::max);
+    peakWorkerBytes = snapshot.getPeakWorkerBytes();
+    peakThreadBytes = snapshot.getPeakThreadBytes();
+    Stream.concat(workers.values().stream(), lostWorkers.values().stream())
+        .forEach(this::recordWorkerSize);
     peakPartitionBytes = snapshot.getPeakPartitionBytes();
     if (peakPartitionBytes == 0) {
       // The jobs of an earlier release's snapshot may be waiting for the lost workers.
@@ -82,6 +83,7 @@ final class ClusterState {
         .setHasLeaderYielded(hasLeaderYielded)
         .setPeakPartitionBytes(peakPartitionBytes)
         .setPeakWorkerBytes(peakWorkerBytes)
+        .setPeakThreadBytes(peakThreadBytes)
         .setActiveJobId(activeJob == null ? "" : activeJob.getData().getId())
         .setPreemptedJobId(preemptedJob == null ? "" : preemptedJob.getData().getId())
         .build();
@@ -109,6 +111,17 @@ final class ClusterState {
   /** Returns the memory of the largest worker that has joined. */
   long getPeakWorkerBytes() {
     return peakWorkerBytes;
+  }
+
+  /** Returns the most memory per thread of any worker that has joined. */
+  long getPeakThreadBytes() {
+    return peakThreadBytes;
+  }
+
+  private void recordWorkerSize(WorkerInfo worker) {
+    peakWorkerBytes = Math.max(peakWorkerBytes, worker.getMemoryBytes());
+    peakThreadBytes =
+        Math.max(peakThreadBytes, worker.getMemoryBytes() / Math.max(1, worker.getThreadCount()));
   }
 
   /** Returns the memory for partitions of those of {@code members} that are not draining. */
@@ -253,7 +266,7 @@ final class ClusterState {
         if (command.getIsWorkerDrained()) {
           drainingIncarnations.add(command.getAddWorker().getIncarnation());
         }
-        peakWorkerBytes = Math.max(peakWorkerBytes, command.getAddWorker().getMemoryBytes());
+        recordWorkerSize(command.getAddWorker());
         peakPartitionBytes = Math.max(peakPartitionBytes, sumPartitionBytes(workers.values()));
       }
       case REMOVE_WORKER -> removeWorker(command);

@@ -233,6 +233,9 @@ final class EpochDriver {
    * Takes from {@code worker} what it adopted or preloaded, or all if its overdraft is exhausted.
    */
   private void handleMemoryShortage(EpochBarrier current, WorkerInfo worker, Failure failure) {
+    if (failure.getFitsSpillFile() && memory.getFlags().getNeedsSpillFiles()) {
+      return;
+    }
     // If a recovery, a move, a paused job or an absent worker took the memory, another placement
     // may fit.
     boolean hadAllMemory =
@@ -240,18 +243,17 @@ final class EpochDriver {
             && !moves.hasPreloads()
             && !memory.getFlags().getWasCapacityReduced()
             && !memory.isCapacityReduced();
-    boolean suspectsReplay = current.isReplayingAhead() && !failure.getFitsSpillFile();
+    boolean fitsSpillFile = failure.getFitsSpillFile();
+    boolean suspectsReplay = current.isReplayingAhead() && !fitsSpillFile;
     if (suspectsReplay) {
       memory.updateFlags(flags -> flags.setIsReplayLimited(true));
     }
-    if (failure.getKind() == Failure.Kind.MEMORY_LIMIT
-        && failure.getRefusedBytes() > cluster.getPeakWorkerBytes()) {
+    if (failure.getKind() == Failure.Kind.MEMORY_LIMIT && memory.exceedsLargestWorker(failure)) {
       job.failJob(failure.getMessage());
     } else if (suspectsReplay && failure.getKind() == Failure.Kind.MEMORY_OVERDRAFT) {
       barrier = null;
-    } else if (memory.getFlags().getNeedsSpillFiles() && failure.getFitsSpillFile()) {
-      barrier = failure.getBlocksSuperstep() ? null : barrier;
-    } else if (current.isRecovering() && revocations.revokeRecoveringShards(worker)) {
+    } else if (current.isRecovering()
+        && revocations.revokeRecoveringShards(worker, fitsSpillFile)) {
       barrier = null;
     } else if (failure.getKind() == Failure.Kind.MEMORY_OVERDRAFT
         && speculativeLoads.disableLoads(worker.getIncarnation())) {
@@ -261,21 +263,22 @@ final class EpochDriver {
         && current.abandonPeerCheckpoints()) {
       // The next epoch drops the uncommitted copies.
       barrier = null;
-    } else if (hadAllMemory && failure.getFitsSpillFile()) {
-      memory.updateFlags(flags -> flags.setNeedsSpillFiles(true));
-      barrier = failure.getBlocksSuperstep() ? null : barrier;
+    } else if (fitsSpillFile
+        && (hadAllMemory
+            || !(revocations.hasAdoptedShard(worker) || moves.isGainingPartitions(worker)))) {
+      revocations.acceptSpillFiles();
     } else if (hadAllMemory) {
       job.failJob(failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT) {
       // A refused allocation leaves the worker's shards unusable. It rejoins without them.
-      memory.lowerMemoryLimit(worker, /* revokedBytes= */ Long.MAX_VALUE);
+      memory.lowerMemoryLimit(worker, /* revokedBytes= */ Long.MAX_VALUE, /* isSoft= */ false);
       membership.evictWorker(worker.getIncarnation(), failure.getMessage(), /* hasExited= */ false);
     } else if (moves.isGainingPartitions(worker)) {
       // The next epoch drops the preloads that exceed the limit.
-      memory.lowerMemoryLimit(worker, /* revokedBytes= */ 0);
+      memory.lowerMemoryLimit(worker, /* revokedBytes= */ 0, fitsSpillFile);
       barrier = null;
     } else {
-      revocations.revokeAfterCheckpoint(worker);
+      revocations.revokeAfterCheckpoint(worker, fitsSpillFile);
       if (failure.getBlocksSuperstep()) {
         barrier = null;
       }
@@ -329,6 +332,10 @@ final class EpochDriver {
             || (hasLostShard
                 && job.getRun().getRecoveryStrategy() == RecoveryStrategy.GLOBAL_ROLLBACK);
     ShardPlanner.Plan plan = factory.createPlanner().planRecovery(restoresAll);
+    if (plan.shards().isEmpty() && memory.hasSoftLimits()) {
+      revocations.acceptSpillFiles();
+      plan = factory.createPlanner().planRecovery(restoresAll);
+    }
     if (plan.shards().isEmpty()) {
       if (shards.isEmpty()
           && !membership.getUsableWorkers().isEmpty()

@@ -11,6 +11,7 @@ import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.placement.PartitionSizes;
 import org.lorvik.engine.program.InstanceHeap;
 import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.MemoryFlags;
 import org.lorvik.engine.proto.ProgramHeap;
@@ -29,6 +30,8 @@ final class JobMemory {
   private final ClusterState cluster;
   private final Membership membership;
   private final Map<WorkerSize, Long> memoryLimits = new HashMap<>();
+  // The limits that only avoid a spill file which is within its budget.
+  private final Map<WorkerSize, Long> softLimits = new HashMap<>();
   private @Nullable PartitionCosts partitionCosts;
   private long memoryShortageVersion = -1;
   private MemoryFlags flags;
@@ -61,8 +64,10 @@ final class JobMemory {
 
   /** Returns the estimated size of the partitions that {@code worker} may own. */
   long getMemoryLimit(WorkerInfo worker) {
-    return memoryLimits.getOrDefault(
-        getWorkerSize(worker), MemoryReserve.getPartitionBytes(getAvailableBytes(worker)));
+    WorkerSize size = getWorkerSize(worker);
+    return Math.min(
+        softLimits.getOrDefault(size, Long.MAX_VALUE),
+        memoryLimits.getOrDefault(size, MemoryReserve.getPartitionBytes(size.memoryBytes())));
   }
 
   /** Returns the worker's memory less the partitions of other jobs and their reserve. */
@@ -139,6 +144,15 @@ final class JobMemory {
     return cluster.getPeakPartitionBytes();
   }
 
+  long getPeakThreadBytes() {
+    return cluster.getPeakThreadBytes();
+  }
+
+  /** Returns whether the allocation that {@code failure} reports fits on no worker so far. */
+  boolean exceedsLargestWorker(Failure failure) {
+    return failure.getRefusedBytes() > cluster.getPeakWorkerBytes();
+  }
+
   /** Returns whether memory is missing that the cluster has had, or is held by other jobs. */
   boolean isCapacityReduced() {
     return cluster.sumPartitionBytes(membership.getUsableWorkers()) < getPeakClusterBytes()
@@ -168,9 +182,20 @@ final class JobMemory {
    * Records that the worker's partitions did not fit, although their estimate did. The new limit is
    * a quarter below their size, or {@code revokedBytes} if that is less.
    */
-  void lowerMemoryLimit(WorkerInfo worker, long revokedBytes) {
+  void lowerMemoryLimit(WorkerInfo worker, long revokedBytes, boolean isSoft) {
     long usedBytes = job.getReplicated().getMemoryBytesOn(worker.getIncarnation());
-    memoryLimits.put(getWorkerSize(worker), Math.max(usedBytes - revokedBytes, usedBytes * 3 / 4));
+    Map<WorkerSize, Long> limits = isSoft ? softLimits : memoryLimits;
+    limits.put(getWorkerSize(worker), Math.max(usedBytes - revokedBytes, usedBytes * 3 / 4));
+  }
+
+  boolean hasSoftLimits() {
+    return !softLimits.isEmpty();
+  }
+
+  /** Drops the soft limits, and records that the job sets no further ones. */
+  void acceptSpillFiles() {
+    softLimits.clear();
+    updateFlags(builder -> builder.setNeedsSpillFiles(true));
   }
 
   MemoryFlags getFlags() {

@@ -2,22 +2,24 @@ package org.lorvik.engine.coordinator;
 
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerInfo;
 
 /**
  * Selects the shards that the next epoch takes from workers that lack memory. Only a shard that is
- * still being recovered loses progress. See journal/memory-overdraft.md.
+ * still being recovered loses progress. A revocation is <i>soft</i> if the worker's spill file is
+ * within its budget. See journal/memory-overdraft.md.
  */
 final class ShardRevocations {
   private final ActiveJob job;
   private final JobMemory memory;
-  private final Set<ShardAssignment> revokedShards = new LinkedHashSet<>();
+  // The values of both maps are true for a soft revocation.
+  private final Map<ShardAssignment, Boolean> revokedShards = new LinkedHashMap<>();
   // The workers that release their newest shard once a checkpoint holds its current state.
-  private final Set<WorkerInfo> waitingWorkers = new LinkedHashSet<>();
+  private final Map<WorkerInfo, Boolean> waitingWorkers = new LinkedHashMap<>();
 
   ShardRevocations(ActiveJob job, JobMemory memory) {
     this.job = job;
@@ -27,26 +29,40 @@ final class ShardRevocations {
   /**
    * Revokes what {@code worker} adopted in the running recovery. Returns false if that is nothing.
    */
-  boolean revokeRecoveringShards(WorkerInfo worker) {
+  boolean revokeRecoveringShards(WorkerInfo worker, boolean isSoft) {
     List<ShardAssignment> shards =
         getShards(worker).stream()
             .filter(job.getData().getRecoveringShardsList()::contains)
             .toList();
     if (!shards.isEmpty()) {
-      revokeShards(worker, shards);
+      revokeShards(worker, shards, isSoft);
     }
     return !shards.isEmpty();
   }
 
   /** Revokes the newest shard at the next barrier, unless it is the worker's original one. */
-  void revokeAfterCheckpoint(WorkerInfo worker) {
+  void revokeAfterCheckpoint(WorkerInfo worker, boolean isSoft) {
+    if (hasAdoptedShard(worker)) {
+      waitingWorkers.merge(worker, isSoft, Boolean::logicalAnd);
+    }
+  }
+
+  /** Cancels the soft revocations, since the job's partitions need the spill files anyway. */
+  void acceptSpillFiles() {
+    revokedShards.values().removeIf(isSoft -> isSoft);
+    waitingWorkers.values().removeIf(isSoft -> isSoft);
+    memory.acceptSpillFiles();
+  }
+
+  /**
+   * Returns whether {@code worker} has several shards, or one that it restored from a checkpoint.
+   */
+  boolean hasAdoptedShard(WorkerInfo worker) {
     List<ShardAssignment> shards = getShards(worker);
-    if (shards.size() > 1
+    return shards.size() > 1
         || shards.stream()
             .anyMatch(
-                shard -> job.getData().getRestoredSuperstepsOrDefault(shard.getId(), -1) >= 0)) {
-      waitingWorkers.add(worker);
-    }
+                shard -> job.getData().getRestoredSuperstepsOrDefault(shard.getId(), -1) >= 0);
   }
 
   boolean needsCheckpoint() {
@@ -55,16 +71,16 @@ final class ShardRevocations {
 
   /** Called while every shard waits at the barrier of the committed checkpoint. */
   void confirmCheckpoint() {
-    for (WorkerInfo worker : waitingWorkers) {
-      revokeShards(
-          worker,
-          List.of(
-              Collections.max(getShards(worker), Comparator.comparingInt(ShardAssignment::getId))));
-    }
+    waitingWorkers.forEach(
+        (worker, isSoft) -> {
+          ShardAssignment newest =
+              Collections.max(getShards(worker), Comparator.comparingInt(ShardAssignment::getId));
+          revokeShards(worker, List.of(newest), isSoft);
+        });
   }
 
   boolean isRevoked(ShardAssignment shard) {
-    return revokedShards.contains(shard);
+    return revokedShards.containsKey(shard);
   }
 
   boolean hasRevokedShards() {
@@ -74,12 +90,12 @@ final class ShardRevocations {
   /** Forgets the workers whose shards change. One that still lacks memory reports it again. */
   void startEpoch(List<ShardAssignment> newShards) {
     revokedShards.clear();
-    waitingWorkers.removeIf(worker -> !newShards.containsAll(getShards(worker)));
+    waitingWorkers.keySet().removeIf(worker -> !newShards.containsAll(getShards(worker)));
   }
 
-  private void revokeShards(WorkerInfo worker, List<ShardAssignment> shards) {
-    memory.lowerMemoryLimit(worker, memory.getMemoryBytes(shards));
-    revokedShards.addAll(shards);
+  private void revokeShards(WorkerInfo worker, List<ShardAssignment> shards, boolean isSoft) {
+    memory.lowerMemoryLimit(worker, memory.getMemoryBytes(shards), isSoft);
+    shards.forEach(shard -> revokedShards.merge(shard, isSoft, Boolean::logicalAnd));
   }
 
   private List<ShardAssignment> getShards(WorkerInfo worker) {

@@ -376,7 +376,9 @@ final class StageDriver {
     } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT && memory.isHeldByOtherJobs()) {
       waitingTasks.addLastTask(taskIndex);
       memory.pauseForMemory(failure.getMessage());
-    } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT && taskMemory.excludeWorker(worker)) {
+    } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT
+        && !memory.exceedsLargestWorker(failure)
+        && taskMemory.excludeWorker(worker)) {
       waitingTasks.addLastTask(taskIndex);
       hasNewWork = true;
     } else {

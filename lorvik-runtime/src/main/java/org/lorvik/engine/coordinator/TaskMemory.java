@@ -48,14 +48,13 @@ final class TaskMemory {
 
   /**
    * Excludes {@code worker}, whose task lacked memory, and all that are no larger. Returns false
-   * instead if the job has had no larger one.
+   * instead if the cluster has had no larger one.
    */
   boolean excludeWorker(WorkerInfo worker) {
     long bytes = getTaskBytes(worker, /* otherJobsBytes= */ 0);
+    // The snapshot of an earlier release has no peak.
     boolean hasLargerWorker =
-        maxGrantedBytes > bytes
-            || membership.getLiveWorkers().stream()
-                .anyMatch(other -> getTaskBytes(other, /* otherJobsBytes= */ 0) > bytes);
+        Math.max(maxGrantedBytes, getTaskBytes(memory.getPeakThreadBytes())) > bytes;
     if (hasLargerWorker) {
       insufficientBytes = Math.max(insufficientBytes, bytes);
     }
@@ -68,7 +67,10 @@ final class TaskMemory {
   }
 
   private static long getTaskBytes(WorkerInfo worker, long otherJobsBytes) {
-    long bytesPerThread = (worker.getMemoryBytes() - otherJobsBytes) / worker.getThreadCount();
+    return getTaskBytes((worker.getMemoryBytes() - otherJobsBytes) / worker.getThreadCount());
+  }
+
+  private static long getTaskBytes(long bytesPerThread) {
     return (long) ((double) bytesPerThread * TASK_MEMORY_FRACTION);
   }
 }

@@ -4,10 +4,12 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.job.MemoryLimitException;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.MemoryOverdraft;
 import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.RunSpec;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.slf4j.Logger;
@@ -24,6 +26,7 @@ final class OverdraftReporter {
   private @Nullable MemoryOverdraft overdraft;
   private @Nullable WorkerEpoch openEpoch;
   private boolean hasReportedOverdraft;
+  private boolean keepsLog;
   // The own shards of the last epoch that an overdraft stopped.
   private List<ShardAssignment> stoppedShards = List.of();
 
@@ -36,7 +39,8 @@ final class OverdraftReporter {
   }
 
   /** Takes effect on the compute executor, so that the previous epoch's work is not reported. */
-  void startEpoch(WorkerEpoch epoch) {
+  void startEpoch(WorkerEpoch epoch, RunSpec run) {
+    keepsLog = CheckpointIntervals.keepsLog(run);
     MemoryOverdraft next =
         new MemoryOverdraft(
             pool,
@@ -87,7 +91,9 @@ final class OverdraftReporter {
     hasReportedOverdraft = true;
     LOGGER.warn("{} epoch={} {}", channel.getLogPrefix(), epoch.getNumber(), message);
     // If the same shards run again, the coordinator needs them to reach a checkpoint or the end.
-    boolean stopsEpoch = !stoppedShards.equals(epoch.getPeers().getOwnShards());
+    // Without a log, the next epoch would roll back every shard.
+    boolean stopsEpoch =
+        keepsLog && !fitsSpillFile && !stoppedShards.equals(epoch.getPeers().getOwnShards());
     if (stopsEpoch) {
       stoppedShards = epoch.getPeers().getOwnShards();
       suspendEpoch.run();

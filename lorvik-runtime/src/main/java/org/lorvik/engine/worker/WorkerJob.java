@@ -250,7 +250,7 @@ final class WorkerJob {
     WorkerEpoch newEpoch =
         new WorkerEpoch(createJobScope(), message.getEpoch(), message.getConfigure());
     epoch = newEpoch;
-    overdrafts.startEpoch(newEpoch);
+    overdrafts.startEpoch(newEpoch, message.getConfigure().getRun());
     standbyCopier.setConfiguration(message.getConfigure());
     List<ShardAssignment> oldShards = announcedShards;
     announceShards(newEpoch.getPeers().getOwnShards());

@@ -114,6 +114,98 @@ class CapacityTest {
   }
 
   @Test
+  void firstSpillAfterRecoveryPausesNoJob() {
+    Cluster result =
+        runScript(
+            createScenario(2, JOB),
+            cluster -> {
+              runAtSuperstep(cluster, 4, cluster.workers.getLast()::killProcess);
+              runAtSuperstep(cluster, 10, () -> reportSpilledPartitions(cluster));
+            });
+    assertThat(result.eventCounts)
+        .containsKeys("spill report", "COMPLETED")
+        .containsEntry("recovery", 1)
+        .doesNotContainKey("PAUSED without memory");
+  }
+
+  @Test
+  void firstSpillDuringRecoveryPausesNoJob() {
+    Cluster result =
+        runScript(
+            createScenario(2, JOB),
+            cluster ->
+                runAtSuperstep(
+                    cluster,
+                    8,
+                    () -> {
+                      cluster.workers.getLast().killProcess();
+                      cluster.computeListener =
+                          call -> {
+                            if (call.superstep() == 0) {
+                              cluster.computeListener = _ -> {};
+                              cluster.queue.scheduleEvent(
+                                  0, () -> reportSpilledPartitions(cluster));
+                            }
+                          };
+                    }));
+    assertThat(result.eventCounts)
+        .containsKeys("spill report", "COMPLETED")
+        .containsEntry("recovery", 1)
+        .doesNotContainKey("PAUSED without memory");
+  }
+
+  @Test
+  void overdraftRestartsNoJobWithoutLog() {
+    String fault = Fault.FAIL_ALLOCATION.name();
+    Cluster result =
+        runScript(
+            createScenario(2, Scenario.JobPlan.createDefault(JOB.workload(), 0)),
+            cluster -> {
+              runAtSuperstep(cluster, 1, cluster.workers.getLast()::killProcess);
+              cluster.computeListener =
+                  call -> {
+                    if (call.superstep() == 12 && cluster.getEventCount(fault) == 0) {
+                      cluster.countEvent(fault);
+                      cluster.getComputingWorker().pool.freeUnusedBuffers();
+                      NativeAllocator.setLimitBytes(NativeAllocator.getAllocatedBytes());
+                      NativeBuffer.allocate(1).close();
+                    }
+                  };
+            });
+    assertThat(result.eventCounts).containsKeys(fault, "COMPLETED").containsEntry("recovery", 1);
+  }
+
+  @Test
+  void importWaitsForLargeWorkerThatLeftBeforeItsSubmission() {
+    Cluster result =
+        runScript(
+            createScenario(1, JOB),
+            cluster ->
+                cluster.queue.scheduleEvent(
+                    1500 * MILLISECOND, () -> replaceWorkerBySmallOne(cluster)));
+    assertThat(result.eventCounts).containsKeys(REFUSAL, "PAUSED without memory", "COMPLETED");
+  }
+
+  @Test
+  void taskAllocationBeyondPeakMemoryFailsJobWithoutPause() {
+    Cluster result =
+        runScript(
+            createScenario(1, JOB),
+            cluster ->
+                cluster.queue.scheduleEvent(
+                    1500 * MILLISECOND,
+                    () -> {
+                      replaceWorkerBySmallOne(cluster);
+                      cluster.expectedFailureReason = "oversized array";
+                      cluster.taskListener =
+                          _ -> {
+                            throw new MemoryLimitException("oversized array", Long.MAX_VALUE);
+                          };
+                    }));
+    assertThat(result.eventCounts).containsKey("FAILED").doesNotContainKey("PAUSED without memory");
+  }
+
+  @Test
   void allocationBeyondPeakMemoryFailsJobWithoutEviction() {
     Cluster result =
         runScript(
