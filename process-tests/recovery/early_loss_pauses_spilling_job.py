@@ -1,7 +1,10 @@
 """A job that completes with spill files must also complete if a worker restarts before the first spill.
 
 w1 is killed directly after the first placement, and restarts with the same options. --control does not kill it.
+With --without-log, the job has checkpoint_interval 0.
 """
+
+import sys
 
 from fault_cluster import Cluster, SetupError, require_condition, run_script
 
@@ -18,6 +21,8 @@ def check_promise(is_control):
         cluster.start_workers(["w0", "w1", "w2"])
         graph = cluster.generate_graph(vertex_count=200_000, edge_count=1_500_000, weighted=True, shuffled_ids=True)
         run = {"input": {"location": graph}, "program": LOUVAIN}
+        if "--without-log" in sys.argv:
+            run["checkpoint_interval"] = 0
         job_id = cluster.submit_job("communities", run=run)
         require_condition(lambda: "w1" in cluster.get_owners(job_id), 120, "the first placement")
         if not is_control:

@@ -233,7 +233,8 @@ final class EpochDriver {
    * Takes from {@code worker} what it adopted or preloaded, or all if its overdraft is exhausted.
    */
   private void handleMemoryShortage(EpochBarrier current, WorkerInfo worker, Failure failure) {
-    if (failure.getFitsSpillFile() && memory.getFlags().getNeedsSpillFiles()) {
+    boolean fitsSpillFile = failure.getFitsSpillFile();
+    if (fitsSpillFile && memory.getFlags().getNeedsSpillFiles()) {
       return;
     }
     // If a recovery, a move, a paused job or an absent worker took the memory, another placement
@@ -243,7 +244,6 @@ final class EpochDriver {
             && !moves.hasPreloads()
             && !memory.getFlags().getWasCapacityReduced()
             && !memory.isCapacityReduced();
-    boolean fitsSpillFile = failure.getFitsSpillFile();
     boolean suspectsReplay = current.isReplayingAhead() && !fitsSpillFile;
     if (suspectsReplay) {
       memory.updateFlags(flags -> flags.setIsReplayLimited(true));
