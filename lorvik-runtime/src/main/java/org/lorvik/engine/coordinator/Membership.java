@@ -15,6 +15,7 @@ import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.HostProbe;
 import org.lorvik.engine.proto.LinkProbe;
+import org.lorvik.engine.proto.ProcessExit;
 import org.lorvik.engine.proto.RemoveWorker;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
@@ -26,9 +27,6 @@ import org.slf4j.LoggerFactory;
 /** The leader's view of the workers: their connections, their liveness and their eviction. */
 final class Membership {
   static final long NO_CONNECTION = -1;
-
-  /** The end of a process that was not draining. Each leader numbers these from 1. */
-  record Exit(long number, long incarnation, long timeMillis) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
   private static final long TICK_MILLIS = HostFailureDetector.TICK_MILLIS;
@@ -74,7 +72,7 @@ final class Membership {
   private final Map<Long, Member> members = new LinkedHashMap<>();
   private final Map<Long, Member> membersByConnection = new HashMap<>();
   private final Map<String, Long> quarantineEndMillis = new HashMap<>();
-  private final List<Exit> exits = new ArrayList<>();
+  private final List<WorkerExit> exits = new ArrayList<>();
   private final HeartbeatBackoff backoff = new HeartbeatBackoff();
   private long version;
   private long lastJoinMillis;
@@ -95,6 +93,12 @@ final class Membership {
     this.peerLinks = new PeerLinkMonitor(context, cluster, this);
     this.leaderLinks = new LeaderLinkMonitor(context, cluster, network, this);
     this.lastTickMillis = context.getNowMillis();
+    long startMillis = lastTickMillis;
+    // A predecessor that yielded could not reach most workers, which a firewall may still reject.
+    BooleanSupplier isRefusalConclusive =
+        cluster.hasLeaderYielded()
+            ? () -> hasResetGraceEnded(startMillis)
+            : () -> context.getNowMillis() - startMillis >= RESET_GRACE_MILLIS;
     for (WorkerInfo worker : cluster.getWorkers().values()) {
       // Workers need up to one timeout to notice that the leader has changed.
       Member member =
@@ -105,7 +109,7 @@ final class Membership {
               lastTickMillis + context.getConfig().heartbeatTimeoutMillis());
       members.put(worker.getIncarnation(), member);
       hostDetector.addWorker(worker, /* timeoutFactor= */ 1);
-      probeMember(member, () -> true);
+      probeMember(member, isRefusalConclusive);
     }
     context.scheduleCallback(TICK_MILLIS, this::checkHeartbeats);
   }
@@ -158,9 +162,13 @@ final class Membership {
   }
 
   /** Returns the recent exits with a higher number, in order. */
-  List<Exit> listExitsAfter(long number) {
+  List<WorkerExit> listExitsAfter(long number) {
     int count = (int) Math.min(exits.size(), exitCount - number);
     return List.copyOf(exits.subList(exits.size() - count, exits.size()));
+  }
+
+  void recordExitCause(String workerId, ProcessExit report) {
+    exits.forEach(exit -> exit.applyReport(workerId, report));
   }
 
   boolean isConnected(long incarnation) {
@@ -410,7 +418,8 @@ final class Membership {
     }
 
     if (hasExited && !member.isLeaving && !cluster.isDraining(incarnation)) {
-      exits.add(new Exit(++exitCount, incarnation, context.getNowMillis()));
+      exits.add(new WorkerExit(++exitCount, member.info, context.getNowMillis()));
+      network.readExitRecord(member.info, report -> recordExitCause(member.info.getId(), report));
       if (exits.size() > ClusterState.MAX_LOST_WORKER_COUNT) {
         exits.removeFirst();
       }
@@ -538,9 +547,11 @@ final class Membership {
         member.busyDetector.probeIfSilent(silenceMillis, member.connectionId != NO_CONNECTION);
       } else {
         backoff.recordEviction(member.info, now);
+        // A busy process may have been silent for several timeouts.
+        long timeoutCount = (member.earlierSilenceMillis + silenceMillis) / timeout;
         evictWorker(
             member.info.getIncarnation(),
-            "no heartbeat for " + memberLimit + " ms",
+            "no heartbeat for " + Math.max(memberLimit, timeoutCount * timeout) + " ms",
             /* hasExited= */ false);
       }
     }

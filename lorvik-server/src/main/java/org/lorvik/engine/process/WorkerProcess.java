@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.eventloop.EventThread;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.log.FileLogDisk;
@@ -14,6 +16,7 @@ import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.preparation.GraphPreparation;
 import org.lorvik.engine.program.InstanceHeap;
 import org.lorvik.engine.program.ProgramClass;
+import org.lorvik.engine.proto.ProcessExit;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.protocol.IoMonitor;
 import org.lorvik.engine.transport.ClusterSecret;
@@ -38,6 +41,7 @@ public final class WorkerProcess implements AutoCloseable {
   private final ProcessResources resources = new ProcessResources();
   private final CountDownLatch drainLatch = new CountDownLatch(1);
   private Runnable leaveRequest = drainLatch::countDown;
+  private @Nullable ExitHooks exitHooks;
 
   private WorkerProcess() {}
 
@@ -69,7 +73,13 @@ public final class WorkerProcess implements AutoCloseable {
         .noneMatch(thread -> thread.getName().matches("SIG[A-Z]+ handler"))) {
       LoggerFactory.getLogger(WorkerProcess.class)
           .warn("this worker exits without a signal; a program may have called System.exit");
+      if (exitHooks != null) {
+        exitHooks.deleteMarker();
+      }
       return;
+    }
+    if (exitHooks != null) {
+      exitHooks.retainMarker();
     }
     leaveRequest.run();
     try {
@@ -90,6 +100,23 @@ public final class WorkerProcess implements AutoCloseable {
     resources.close();
   }
 
+  private void startExitRecord(ExitRecord exitRecord, ProcessIdentity process) {
+    try {
+      exitRecord.recordStart(process);
+    } catch (IOException exception) {
+      LoggerFactory.getLogger(WorkerProcess.class)
+          .warn("the cause of this worker's exit will be unknown: {}", exception.toString());
+      return;
+    }
+    exitHooks = ExitHooks.installHooks(exitRecord.getMarkerFile());
+    Thread refreshThread =
+        Thread.ofPlatform()
+            .name("exit-record")
+            .daemon()
+            .start(() -> exitRecord.refreshPeriodically(process));
+    resources.addResource(refreshThread::interrupt);
+  }
+
   private void openResources(WorkerOptions options) throws IOException {
     Path directory = options.dataDirectory().toAbsolutePath();
     int threadCount = options.threadCount();
@@ -97,7 +124,15 @@ public final class WorkerProcess implements AutoCloseable {
     workerDirectory.acquireDirectory(resources);
     NativeAllocator.setLimitBytes(options.memoryBytes());
     long logBudgetBytes = options.logBudgetBytes();
-    BufferPool bufferPool = new BufferPool(workerDirectory.getSpillPath(), logBudgetBytes);
+    Path spillPath = workerDirectory.getSpillPath();
+    BufferPool bufferPool =
+        new BufferPool(
+            spillPath,
+            logBudgetBytes,
+            () ->
+                EventThread.haltProcess(
+                    new IOException(
+                        "wrong checksum in the spill file " + spillPath + "; check its disk")));
     resources.addResource(bufferPool::freeUnusedBuffers);
     BufferPool.setProcessPool(bufferPool);
     SnappyLibrary.loadLibrary();
@@ -124,6 +159,10 @@ public final class WorkerProcess implements AutoCloseable {
                 eventThread,
                 eventThread::executeOnCaller));
     long pid = ProcessHandle.current().pid();
+    Optional<ProcessIdentity> identity = ProcessIdentity.findProcess(pid);
+    ExitRecord exitRecord = new ExitRecord(directory);
+    ProcessExit previousExit = exitRecord.readExit().orElse(null);
+    identity.ifPresent(process -> startExitRecord(exitRecord, process));
     WorkerInfo info =
         WorkerInfo.newBuilder()
             .setId(options.id())
@@ -131,8 +170,7 @@ public final class WorkerProcess implements AutoCloseable {
             .setPort(network.getPort())
             .setEncryptsFrames(transport.usesTls())
             .setPid(pid)
-            .setStartTicks(
-                ProcessIdentity.findProcess(pid).map(ProcessIdentity::startTicks).orElse(0L))
+            .setStartTicks(identity.map(ProcessIdentity::startTicks).orElse(0L))
             .setDataDirectory(directory.toString())
             .setThreadCount(threadCount)
             .setHeapBytes(Runtime.getRuntime().maxMemory())
@@ -142,7 +180,7 @@ public final class WorkerProcess implements AutoCloseable {
             .build();
     Worker worker =
         new Worker(
-            new WorkerConfig(info, logBudgetBytes),
+            new WorkerConfig(info, logBudgetBytes, previousExit),
             eventThread,
             network,
             new WorkerResources(
