@@ -148,7 +148,9 @@ final class SpillFile {
       }
       return channel.map(FileChannel.MapMode.READ_WRITE, fileSize, size, arena).address();
     } catch (IOException exception) {
-      throw createException(size, exception.toString());
+      MemoryLimitException refusal = createException(size, exception.toString());
+      refusal.initCause(exception);
+      throw refusal;
     }
   }
 

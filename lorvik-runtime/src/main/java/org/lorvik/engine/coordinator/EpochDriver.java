@@ -32,6 +32,7 @@ final class EpochDriver {
   private final Membership membership;
   private final JobMemory memory;
   private final ShardRevocations revocations;
+  private final SpillDiskErrors spillDiskErrors;
   private final EpochFactory factory;
   private final RecordSequence records;
   private MoveScheduler moves;
@@ -67,6 +68,7 @@ final class EpochDriver {
     this.accessFailures = new AccessFailures(job, context, membership);
     this.exits = new ShardExits(job, context, membership);
     this.revocations = new ShardRevocations(job, memory);
+    this.spillDiskErrors = new SpillDiskErrors(context, memory);
     this.factory =
         new EpochFactory(
             job, context, cluster, membership, messages, memory, hostSpeeds, revocations);
@@ -149,6 +151,7 @@ final class EpochDriver {
       moves.confirmPreload(message.getPreloaded());
       return;
     }
+    spillDiskErrors.observeFailure(worker, message.getFailure());
     EpochBarrier current = barrier;
     if (current == null || message.getEpoch() != job.getData().getEpoch()) {
       return;
@@ -357,7 +360,8 @@ final class EpochDriver {
           && (memory.exceedsPeakCapacity() || !memory.isCapacityReduced())) {
         job.failJob(plan.failureReason());
       } else {
-        memory.pauseForMemory(plan.failureReason());
+        memory.pauseForMemory(spillDiskErrors.appendError(plan.failureReason()));
+        spillDiskErrors.scheduleRetry(job);
       }
       return;
     }

@@ -3,6 +3,7 @@ package org.lorvik.engine.coordinator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -186,6 +187,12 @@ final class JobMemory {
     long usedBytes = job.getReplicated().getMemoryBytesOn(worker.getIncarnation());
     Map<WorkerSize, Long> limits = isSoft ? softLimits : memoryLimits;
     limits.put(getWorkerSize(worker), Math.max(usedBytes - revokedBytes, usedBytes * 3 / 4));
+  }
+
+  void resetMemoryLimits(Set<String> workerIds) {
+    if (memoryLimits.keySet().removeIf(size -> workerIds.contains(size.id()))) {
+      memoryShortageVersion = -1;
+    }
   }
 
   boolean hasSoftLimits() {

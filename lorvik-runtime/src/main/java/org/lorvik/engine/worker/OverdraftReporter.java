@@ -1,5 +1,6 @@
 package org.lorvik.engine.worker;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -76,19 +77,20 @@ final class OverdraftReporter {
     AtomicBoolean isReported = new AtomicBoolean();
     return refusal -> {
       if (!isReported.getAndSet(true)) {
-        String message = String.valueOf(refusal.getMessage());
         channel
             .getScheduler()
-            .scheduleCallback(0, () -> reportOverdraft(epoch, message, fitsSpillFile));
+            .scheduleCallback(0, () -> reportOverdraft(epoch, refusal, fitsSpillFile));
       }
     };
   }
 
-  private void reportOverdraft(WorkerEpoch epoch, String message, boolean fitsSpillFile) {
+  private void reportOverdraft(
+      WorkerEpoch epoch, MemoryLimitException refusal, boolean fitsSpillFile) {
     if (!epoch.equals(openEpoch)) {
       return;
     }
     hasReportedOverdraft = true;
+    String message = String.valueOf(refusal.getMessage());
     LOGGER.warn("{} epoch={} {}", channel.getLogPrefix(), epoch.getNumber(), message);
     // If the same shards run again, the coordinator needs them to reach a checkpoint or the end.
     // Without a log, the next epoch would roll back every shard.
@@ -106,6 +108,7 @@ final class OverdraftReporter {
                     .setKind(Failure.Kind.MEMORY_OVERDRAFT)
                     .setMessage(message)
                     .setFitsSpillFile(fitsSpillFile)
+                    .setIsSpillDiskError(refusal.getCause() instanceof IOException)
                     .setBlocksSuperstep(stopsEpoch)));
   }
 }

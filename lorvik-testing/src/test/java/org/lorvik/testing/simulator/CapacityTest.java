@@ -130,28 +130,29 @@ class CapacityTest {
 
   @Test
   void firstSpillDuringRecoveryPausesNoJob() {
-    Cluster result =
-        runScript(
-            createScenario(2, JOB),
-            cluster ->
-                runAtSuperstep(
-                    cluster,
-                    8,
-                    () -> {
-                      cluster.workers.getLast().killProcess();
-                      cluster.computeListener =
-                          call -> {
-                            if (call.superstep() == 0) {
-                              cluster.computeListener = _ -> {};
-                              cluster.queue.scheduleEvent(
-                                  0, () -> reportSpilledPartitions(cluster));
-                            }
-                          };
-                    }));
+    Cluster result = runDuringRecovery(CapacityTest::reportSpilledPartitions);
     assertThat(result.eventCounts)
         .containsKeys("spill report", "COMPLETED")
         .containsEntry("recovery", 1)
         .doesNotContainKey("PAUSED without memory");
+  }
+
+  @Test
+  void jobResumesAfterTransientSpillDiskError() {
+    Cluster result =
+        runScript(
+            createScenario(2, JOB),
+            cluster -> {
+              runAtSuperstep(cluster, 4, cluster.workers.getLast()::killProcess);
+              runAtSuperstep(cluster, 10, () -> reportSpillDiskError(cluster));
+            });
+    assertThat(result.eventCounts).containsKeys("PAUSED without memory", "COMPLETED");
+  }
+
+  @Test
+  void recoveryResumesAfterTransientSpillDiskError() {
+    Cluster result = runDuringRecovery(CapacityTest::reportSpillDiskError);
+    assertThat(result.eventCounts).containsKeys("PAUSED without memory", "COMPLETED");
   }
 
   @Test
@@ -271,6 +272,25 @@ class CapacityTest {
         () -> cluster.faults.restartWorker(cluster.workers.getLast(), 60 * SECOND));
   }
 
+  private static Cluster runDuringRecovery(Consumer<Cluster> action) {
+    return runScript(
+        createScenario(2, JOB),
+        cluster ->
+            runAtSuperstep(
+                cluster,
+                8,
+                () -> {
+                  cluster.workers.getLast().killProcess();
+                  cluster.computeListener =
+                      call -> {
+                        if (call.superstep() == 0) {
+                          cluster.computeListener = _ -> {};
+                          cluster.queue.scheduleEvent(0, () -> action.accept(cluster));
+                        }
+                      };
+                }));
+  }
+
   private static void runAtSuperstep(Cluster cluster, int superstep, Runnable action) {
     SecondFaultTest.runWhen(cluster, status -> status.getSuperstep() >= superstep, action);
   }
@@ -278,13 +298,20 @@ class CapacityTest {
   /** A simulated worker has no spill file, so its report is injected. */
   private static void reportSpilledPartitions(Cluster cluster) {
     cluster.countEvent("spill report");
+    reportOverdraft(cluster, Failure.newBuilder().setFitsSpillFile(true));
+  }
+
+  private static void reportSpillDiskError(Cluster cluster) {
+    reportOverdraft(cluster, Failure.newBuilder().setIsSpillDiskError(true));
+  }
+
+  private static void reportOverdraft(Cluster cluster, Failure.Builder failure) {
     WorkerNode worker = cluster.workers.getFirst();
     worker.sendToCoordinator(
         WorkerMessage.newBuilder()
             .setJobNumber(1)
             .setEpoch(worker.process.epoch)
-            .setFailure(
-                Failure.newBuilder().setKind(Failure.Kind.MEMORY_OVERDRAFT).setFitsSpillFile(true))
+            .setFailure(failure.setKind(Failure.Kind.MEMORY_OVERDRAFT))
             .build());
   }
 

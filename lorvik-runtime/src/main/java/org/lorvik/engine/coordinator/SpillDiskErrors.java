@@ -1,0 +1,57 @@
+package org.lorvik.engine.coordinator;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.WorkerInfo;
+
+/** Retries a paused job on the workers whose disks could not extend their spill files. */
+final class SpillDiskErrors {
+  private static final long MIN_RETRY_DELAY_MILLIS = 10_000;
+  private static final long MAX_RETRY_DELAY_MILLIS = 120_000;
+
+  private final LeaderContext context;
+  private final JobMemory memory;
+  private final NavigableMap<String, String> errorsByWorkerId = new TreeMap<>();
+  private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+  private boolean isRetryScheduled;
+
+  SpillDiskErrors(LeaderContext context, JobMemory memory) {
+    this.context = context;
+    this.memory = memory;
+  }
+
+  void observeFailure(WorkerInfo worker, Failure failure) {
+    if (failure.getIsSpillDiskError()) {
+      errorsByWorkerId.put(worker.getId(), failure.getMessage());
+    }
+  }
+
+  /** Returns {@code reason} with one worker's disk error, if there is any. */
+  String appendError(String reason) {
+    Map.Entry<String, String> error = errorsByWorkerId.firstEntry();
+    return error == null
+        ? reason
+        : "%s; worker %s reported: %s".formatted(reason, error.getKey(), error.getValue());
+  }
+
+  /** Resets those workers' memory limits after a delay, unless the job has resumed by then. */
+  void scheduleRetry(ActiveJob job) {
+    if (isRetryScheduled || errorsByWorkerId.isEmpty()) {
+      return;
+    }
+    isRetryScheduled = true;
+    long pausedEpoch = job.getData().getEpoch();
+    context.scheduleCallback(
+        retryDelayMillis,
+        () -> {
+          isRetryScheduled = false;
+          if (job.getData().getEpoch() == pausedEpoch) {
+            memory.resetMemoryLimits(errorsByWorkerId.keySet());
+            errorsByWorkerId.clear();
+            retryDelayMillis = Math.min(2 * retryDelayMillis, MAX_RETRY_DELAY_MILLIS);
+          }
+        });
+  }
+}
