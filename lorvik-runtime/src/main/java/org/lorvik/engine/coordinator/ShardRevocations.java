@@ -89,6 +89,10 @@ final class ShardRevocations {
 
   /** Forgets the workers whose shards change. One that still lacks memory reports it again. */
   void startEpoch(List<ShardAssignment> newShards) {
+    // A revoked shard may stay on a worker whose limit was reset.
+    waitingWorkers
+        .keySet()
+        .removeIf(worker -> getShards(worker).stream().anyMatch(this::isRevoked));
     revokedShards.clear();
     waitingWorkers.keySet().removeIf(worker -> !newShards.containsAll(getShards(worker)));
   }

@@ -151,7 +151,21 @@ class CapacityTest {
 
   @Test
   void recoveryResumesAfterTransientSpillDiskError() {
-    Cluster result = runDuringRecovery(CapacityTest::reportSpillDiskError);
+    Cluster result =
+        runDuringRecovery(
+            cluster -> {
+              // The first report only limits the replay, in a new epoch.
+              reportSpillDiskError(cluster);
+              SimulatedProcess process = cluster.workers.getFirst().process;
+              long firstEpoch = process.epoch;
+              cluster.eventListener =
+                  () -> {
+                    if (process.epoch > firstEpoch) {
+                      cluster.eventListener = () -> {};
+                      reportSpillDiskError(cluster);
+                    }
+                  };
+            });
     assertThat(result.eventCounts).containsKeys("PAUSED without memory", "COMPLETED");
   }
 
