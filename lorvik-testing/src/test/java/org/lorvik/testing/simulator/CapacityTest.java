@@ -114,6 +114,113 @@ class CapacityTest {
   }
 
   @Test
+  void firstSpillAfterRecoveryPausesNoJob() {
+    Cluster result =
+        runScript(
+            createScenario(2, JOB),
+            cluster -> {
+              runAtSuperstep(cluster, 4, cluster.workers.getLast()::killProcess);
+              runAtSuperstep(cluster, 10, () -> reportSpilledPartitions(cluster));
+            });
+    assertThat(result.eventCounts)
+        .containsKeys("spill report", "COMPLETED")
+        .containsEntry("recovery", 1)
+        .doesNotContainKey("PAUSED without memory");
+  }
+
+  @Test
+  void firstSpillDuringRecoveryPausesNoJob() {
+    Cluster result = runDuringRecovery(CapacityTest::reportSpilledPartitions);
+    assertThat(result.eventCounts)
+        .containsKeys("spill report", "COMPLETED")
+        .containsEntry("recovery", 1)
+        .doesNotContainKey("PAUSED without memory");
+  }
+
+  @Test
+  void jobResumesAfterTransientSpillDiskError() {
+    Cluster result =
+        runScript(
+            createScenario(2, JOB),
+            cluster -> {
+              runAtSuperstep(cluster, 4, cluster.workers.getLast()::killProcess);
+              runAtSuperstep(cluster, 10, () -> reportSpillDiskError(cluster));
+            });
+    assertThat(result.eventCounts).containsKeys("PAUSED without memory", "COMPLETED");
+  }
+
+  @Test
+  void recoveryResumesAfterTransientSpillDiskError() {
+    Cluster result =
+        runDuringRecovery(
+            cluster -> {
+              // The first report only limits the replay, in a new epoch.
+              reportSpillDiskError(cluster);
+              SimulatedProcess process = cluster.workers.getFirst().process;
+              long firstEpoch = process.epoch;
+              cluster.eventListener =
+                  () -> {
+                    if (process.epoch > firstEpoch) {
+                      cluster.eventListener = () -> {};
+                      reportSpillDiskError(cluster);
+                    }
+                  };
+            });
+    assertThat(result.eventCounts).containsKeys("PAUSED without memory", "COMPLETED");
+  }
+
+  @Test
+  void overdraftRestartsNoJobWithoutLog() {
+    String fault = Fault.FAIL_ALLOCATION.name();
+    Cluster result =
+        runScript(
+            createScenario(2, Scenario.JobPlan.createDefault(JOB.workload(), 0)),
+            cluster -> {
+              runAtSuperstep(cluster, 1, cluster.workers.getLast()::killProcess);
+              cluster.computeListener =
+                  call -> {
+                    if (call.superstep() == 12 && cluster.getEventCount(fault) == 0) {
+                      cluster.countEvent(fault);
+                      cluster.getComputingWorker().pool.freeUnusedBuffers();
+                      NativeAllocator.setLimitBytes(NativeAllocator.getAllocatedBytes());
+                      NativeBuffer.allocate(1).close();
+                    }
+                  };
+            });
+    assertThat(result.eventCounts).containsKeys(fault, "COMPLETED").containsEntry("recovery", 1);
+  }
+
+  @Test
+  void importWaitsForLargeWorkerThatLeftBeforeItsSubmission() {
+    Cluster result =
+        runScript(
+            createScenario(1, JOB),
+            cluster ->
+                cluster.queue.scheduleEvent(
+                    1500 * MILLISECOND, () -> replaceWorkerBySmallOne(cluster)));
+    assertThat(result.eventCounts).containsKeys(REFUSAL, "PAUSED without memory", "COMPLETED");
+  }
+
+  @Test
+  void taskAllocationBeyondPeakMemoryFailsJobWithoutPause() {
+    Cluster result =
+        runScript(
+            createScenario(1, JOB),
+            cluster ->
+                cluster.queue.scheduleEvent(
+                    1500 * MILLISECOND,
+                    () -> {
+                      replaceWorkerBySmallOne(cluster);
+                      cluster.expectedFailureReason = "oversized array";
+                      cluster.taskListener =
+                          _ -> {
+                            throw new MemoryLimitException("oversized array", Long.MAX_VALUE);
+                          };
+                    }));
+    assertThat(result.eventCounts).containsKey("FAILED").doesNotContainKey("PAUSED without memory");
+  }
+
+  @Test
   void allocationBeyondPeakMemoryFailsJobWithoutEviction() {
     Cluster result =
         runScript(
@@ -179,6 +286,25 @@ class CapacityTest {
         () -> cluster.faults.restartWorker(cluster.workers.getLast(), 60 * SECOND));
   }
 
+  private static Cluster runDuringRecovery(Consumer<Cluster> action) {
+    return runScript(
+        createScenario(2, JOB),
+        cluster ->
+            runAtSuperstep(
+                cluster,
+                8,
+                () -> {
+                  cluster.workers.getLast().killProcess();
+                  cluster.computeListener =
+                      call -> {
+                        if (call.superstep() == 0) {
+                          cluster.computeListener = _ -> {};
+                          cluster.queue.scheduleEvent(0, () -> action.accept(cluster));
+                        }
+                      };
+                }));
+  }
+
   private static void runAtSuperstep(Cluster cluster, int superstep, Runnable action) {
     SecondFaultTest.runWhen(cluster, status -> status.getSuperstep() >= superstep, action);
   }
@@ -186,13 +312,20 @@ class CapacityTest {
   /** A simulated worker has no spill file, so its report is injected. */
   private static void reportSpilledPartitions(Cluster cluster) {
     cluster.countEvent("spill report");
+    reportOverdraft(cluster, Failure.newBuilder().setFitsSpillFile(true));
+  }
+
+  private static void reportSpillDiskError(Cluster cluster) {
+    reportOverdraft(cluster, Failure.newBuilder().setIsSpillDiskError(true));
+  }
+
+  private static void reportOverdraft(Cluster cluster, Failure.Builder failure) {
     WorkerNode worker = cluster.workers.getFirst();
     worker.sendToCoordinator(
         WorkerMessage.newBuilder()
             .setJobNumber(1)
             .setEpoch(worker.process.epoch)
-            .setFailure(
-                Failure.newBuilder().setKind(Failure.Kind.MEMORY_OVERDRAFT).setFitsSpillFile(true))
+            .setFailure(failure.setKind(Failure.Kind.MEMORY_OVERDRAFT))
             .build());
   }
 
