@@ -88,7 +88,7 @@ public final class BlockingCall implements AutoCloseable {
       if (isRemote()) {
         networkFailures.recordFailure(this, verb, failure);
       }
-      throw failure;
+      throw FileSystemFaultException.addRange(failure, offset, byteCount);
     } finally {
       close();
     }

@@ -8,8 +8,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Tells a wrong configuration and a rejected request from an outage. An unchecked exception in a
- * client counts as a rejection.
+ * Tells a wrong configuration, a rejected request and a possible fault of a mount from an outage.
+ * An unchecked exception in a client counts as a rejection.
  */
 final class FailureClassifier {
   private static final int MAX_CAUSE_DEPTH = 32;
@@ -34,6 +34,18 @@ final class FailureClassifier {
           "Operation not permitted",
           "Read-only file system");
 
+  /**
+   * The errors of a stale, soft or disconnected mount. Excludes ENOSPC and EDQUOT, since a probe
+   * may succeed on a share that is too full for any worker's file.
+   */
+  private static final Set<String> MOUNT_ERROR_REASONS =
+      Set.of(
+          "Stale file handle",
+          "Input/output error",
+          "Transport endpoint is not connected",
+          "Host is down",
+          "Connection timed out");
+
   /** Excludes a missing Kerberos ticket, which has the same exception and can be renewed. */
   private static final Set<String> HDFS_DENIAL_PREFIXES =
       Set.of("Permission denied", "SIMPLE authentication is not enabled");
@@ -55,10 +67,17 @@ final class FailureClassifier {
           message + "; the plugins directory lacks the class " + cause.getMessage(),
           failure);
     }
-    return causes.stream().anyMatch(FailureClassifier::isRejection)
-            || causes.stream().allMatch(FailureClassifier::isClientDefect)
-        ? new RejectedRequestException(location, message, failure)
+    if (causes.stream().anyMatch(FailureClassifier::isRejection)
+        || causes.stream().allMatch(FailureClassifier::isClientDefect)) {
+      return new RejectedRequestException(location, message, failure);
+    }
+    return location.startsWith("file:") && causes.stream().anyMatch(FailureClassifier::isMountError)
+        ? new FileSystemFaultException(location, 0, 0, message, failure)
         : new IOException(message, failure);
+  }
+
+  private static boolean isMountError(Throwable cause) {
+    return MOUNT_ERROR_REASONS.stream().anyMatch(getReason(cause)::startsWith);
   }
 
   private static boolean isRejection(Throwable cause) {

@@ -148,7 +148,8 @@ public final class FileStorage implements Storage {
         return;
       }
     } catch (IOException exception) {
-      throw wrapException("read", location, exception);
+      throw FileSystemFaultException.addRange(
+          wrapException("read", location, exception), offset, destination.byteSize());
     }
     throw createEndOfFileException(location, offset + destination.byteSize());
   }

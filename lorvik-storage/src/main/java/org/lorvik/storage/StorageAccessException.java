@@ -5,7 +5,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A failure that may depend on the process's mounts, permissions or configuration. */
 public abstract sealed class StorageAccessException extends IOException
-    permits AbsentStorageException, PermanentStorageException, RejectedRequestException {
+    permits AbsentStorageException,
+        FileSystemFaultException,
+        PermanentStorageException,
+        RejectedRequestException {
   private static final long serialVersionUID = 1;
 
   private final String location;

@@ -1,8 +1,10 @@
 package org.lorvik.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.UnknownHostException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
@@ -16,11 +18,44 @@ class FailureClassifierTest {
     for (Exception failure :
         List.of(
             new IOException("No space left on device"),
-            new FileSystemException("/a", null, "Stale file handle"),
             new IllegalArgumentException(new UnknownHostException("namenode")),
             S3Exception.builder().statusCode(503).build())) {
       assertThat(wrapFailure(failure)).isExactlyInstanceOf(IOException.class);
     }
+  }
+
+  @Test
+  void mountErrorHasLocationOnlyOnFileSystem() {
+    for (Exception failure :
+        List.of(
+            new FileSystemException("/a", null, "Stale file handle"),
+            new IOException("Input/output error"))) {
+      assertThat(wrapFailure(failure))
+          .isInstanceOf(FileSystemFaultException.class)
+          .hasFieldOrPropertyWithValue("location", "file:/a");
+      assertThat(FailureClassifier.createException("hdfs://server/a", "cannot read", failure))
+          .isExactlyInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void mountErrorOfStreamHasByteRange() {
+    InputStream input =
+        new InputStream() {
+          @Override
+          public int read() throws IOException {
+            throw new IOException("Input/output error");
+          }
+
+          @Override
+          public int read(byte[] bytes, int offset, int length) throws IOException {
+            return read();
+          }
+        };
+
+    assertThatThrownBy(() -> new LocatedInputStream("file:/a", 100, input).readNBytes(7))
+        .hasFieldOrPropertyWithValue("offset", 100L)
+        .hasFieldOrPropertyWithValue("byteCount", 7L);
   }
 
   @Test

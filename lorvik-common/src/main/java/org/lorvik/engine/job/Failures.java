@@ -15,6 +15,7 @@ import org.lorvik.engine.proto.Failure;
 import org.lorvik.storage.AbsentStorageException;
 import org.lorvik.storage.CorruptFileException;
 import org.lorvik.storage.FencedDirectories;
+import org.lorvik.storage.FileSystemFaultException;
 import org.lorvik.storage.MissingClaimException;
 import org.lorvik.storage.PermanentStorageException;
 import org.lorvik.storage.RejectedRequestException;
@@ -129,9 +130,13 @@ public final class Failures {
           .setMessage("permission denied: " + cause.getMessage())
           .build();
     }
+    if (exception instanceof FileSystemFaultException fault) {
+      failure.setOffset(fault.getOffset()).setByteCount(fault.getByteCount());
+    }
     return failure
         .setAccessError(
             switch (exception) {
+              case FileSystemFaultException _ -> Failure.AccessError.FILE_SYSTEM_FAULT;
               case AbsentStorageException _ -> Failure.AccessError.ABSENT_STORAGE;
               case RejectedRequestException _ -> Failure.AccessError.REJECTED_REQUEST;
               case PermanentStorageException _ -> Failure.AccessError.DENIED_ACCESS;

@@ -3,11 +3,13 @@ package org.lorvik.engine.coordinator;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.lorvik.engine.job.Failures;
@@ -23,10 +25,11 @@ import org.lorvik.storage.Locations;
 import org.lorvik.storage.MountPoint;
 import org.lorvik.storage.Storage;
 import org.lorvik.storage.StorageOutput;
+import org.lorvik.storage.StorageProbes;
 
 /**
- * Decides whether a missing file or a refused request is the fault of the job, of one worker, or of
- * the storage. The leader repeats the worker's request to tell them apart.
+ * Decides whether a missing file, a refused request or an I/O error is the fault of the job, of one
+ * worker, or of the storage. The leader repeats the worker's request to tell them apart.
  */
 final class AccessFailures {
   private static final long INPUT_REJECTION_TIMEOUT_MILLIS = 30_000;
@@ -38,9 +41,11 @@ final class AccessFailures {
   private static final long JAR_FAILURE_EXPIRY_MILLIS = 30_000;
   // Exceeds every retry delay, so a longer interval means that the operation has succeeded.
   private static final long MAX_FAILURE_INTERVAL_MILLIS = 4000;
+  // A soft mount blocks each call before it fails. IoStalls handles a call that takes longer.
+  private static final long MAX_BLOCKED_FAILURE_INTERVAL_MILLIS = 90_000;
 
   /** Consecutive failures of a retried operation. */
-  private record Series(long firstMillis, long lastMillis) {}
+  private record Series(long firstMillis, long expiryMillis, boolean isFileSystemFault) {}
 
   /** A failure that only a worker had, and when it was last confirmed. */
   private record Fault(Failure failure, long timeMillis) {}
@@ -53,6 +58,8 @@ final class AccessFailures {
   private final Map<Long, Series> seriesByIncarnation = new HashMap<>();
   private final Map<String, Fault> faultsByWorkerId = new HashMap<>();
   private final Map<String, Long> lastFailureMillisByWorkerId = new HashMap<>();
+  // The workers that have reported no progress since a FILE_SYSTEM_FAULT.
+  private final Set<String> blockedWorkerIds = new HashSet<>();
   // The workers that could not plan the first stage, in the order of their last failures.
   private final SequencedSet<String> failedPlannerIds = new LinkedHashSet<>();
   private final Map<String, Long> jarFailureMillisById = new HashMap<>();
@@ -81,8 +88,9 @@ final class AccessFailures {
         || context.getNowMillis() - firstMillis >= INPUT_REJECTION_TIMEOUT_MILLIS;
   }
 
-  /** Restarts the timeouts, because a task has succeeded. */
-  void recordSuccess() {
+  /** Restarts the timeouts, because a task of {@code worker} has succeeded. */
+  void recordSuccess(WorkerInfo worker) {
+    blockedWorkerIds.remove(worker.getId());
     firstRejectionMillisByLocation.clear();
     failedPlannerIds.clear();
   }
@@ -151,6 +159,12 @@ final class AccessFailures {
     if (failure.getLocationsCount() == 0) {
       return;
     }
+    if (!isRetrying(worker)) {
+      seriesByIncarnation.remove(incarnation);
+    }
+    if (isFileSystemFault(failure)) {
+      blockedWorkerIds.add(worker.getId());
+    }
     lastFailureMillisByWorkerId.put(worker.getId(), context.getNowMillis());
     if (isProbing) {
       return;
@@ -162,7 +176,9 @@ final class AccessFailures {
           isProbing = false;
           if (!isAccessible) {
             seriesByIncarnation.remove(incarnation);
-          } else if (extendSeries(incarnation) >= EVICTION_DELAY_MILLIS) {
+            // These would outlast the outage if no probe were for their workers.
+            seriesByIncarnation.values().removeIf(Series::isFileSystemFault);
+          } else if (extendSeries(incarnation, failure) >= EVICTION_DELAY_MILLIS) {
             evictWorker(worker, failure);
           }
         };
@@ -192,6 +208,9 @@ final class AccessFailures {
 
   /** Forgets the fault of {@code worker} if {@code message} reports the work that had failed. */
   void observeProgress(WorkerInfo worker, WorkerMessage message) {
+    if (!message.hasFailure()) {
+      blockedWorkerIds.remove(worker.getId());
+    }
     Fault fault = faultsByWorkerId.get(worker.getId());
     if (fault != null && showsRepair(fault.failure, message)) {
       faultsByWorkerId.remove(worker.getId());
@@ -206,39 +225,55 @@ final class AccessFailures {
       return message.hasSuperstepDone();
     } else if (isRefusedJobFile(failure)) {
       return message.hasCheckpointWritten();
+    } else if (isFileSystemFault(failure) && message.hasCheckpointWritten()) {
+      return isJobFile(failure);
     }
     return message.hasLoaded() || (message.hasSynced() && !message.getSynced().getIsLoading());
   }
 
   /** Such a failure may concern only checkpoints, while supersteps continue. */
   private boolean isRefusedJobFile(Failure failure) {
-    return Failures.isRefusal(failure)
-        && Locations.isWithin(failure.getLocations(0), job.getLocations().jobDirectory());
+    return Failures.isRefusal(failure) && isJobFile(failure);
+  }
+
+  private boolean isJobFile(Failure failure) {
+    return Locations.isWithin(failure.getLocations(0), job.getLocations().jobDirectory());
   }
 
   /** An idle worker cannot show its repair, so a fault that stops the job expires. */
   private boolean isSuspect(WorkerInfo worker) {
-    long nowMillis = context.getNowMillis();
     Fault fault = faultsByWorkerId.get(worker.getId());
-    Long failureMillis = lastFailureMillisByWorkerId.get(worker.getId());
-    return (failureMillis != null && nowMillis - failureMillis <= MAX_FAILURE_INTERVAL_MILLIS)
+    return isRetrying(worker)
         || (fault != null
             && (isRefusedJobFile(fault.failure)
-                || nowMillis - fault.timeMillis < QUARANTINE_MILLIS));
+                || context.getNowMillis() - fault.timeMillis < QUARANTINE_MILLIS));
+  }
+
+  private boolean isRetrying(WorkerInfo worker) {
+    Long failureMillis = lastFailureMillisByWorkerId.get(worker.getId());
+    return failureMillis != null
+        && context.getNowMillis() - failureMillis
+            <= getMaxIntervalMillis(blockedWorkerIds.contains(worker.getId()));
+  }
+
+  private static long getMaxIntervalMillis(boolean mayBlock) {
+    return mayBlock ? MAX_BLOCKED_FAILURE_INTERVAL_MILLIS : MAX_FAILURE_INTERVAL_MILLIS;
+  }
+
+  private static boolean isFileSystemFault(Failure failure) {
+    return failure.getAccessError() == Failure.AccessError.FILE_SYSTEM_FAULT;
   }
 
   /** Returns the duration of the worker's series. */
-  private long extendSeries(long incarnation) {
+  private long extendSeries(long incarnation, Failure failure) {
     long nowMillis = context.getNowMillis();
-    seriesByIncarnation
-        .values()
-        .removeIf(series -> nowMillis - series.lastMillis > MAX_FAILURE_INTERVAL_MILLIS);
-    Series series =
-        seriesByIncarnation.merge(
-            incarnation,
-            new Series(nowMillis, nowMillis),
-            (previous, _) -> new Series(previous.firstMillis, nowMillis));
-    return nowMillis - series.firstMillis;
+    seriesByIncarnation.values().removeIf(series -> nowMillis > series.expiryMillis);
+    Series previous = seriesByIncarnation.get(incarnation);
+    long firstMillis = previous == null ? nowMillis : previous.firstMillis;
+    long expiryMillis = nowMillis + getMaxIntervalMillis(isFileSystemFault(failure));
+    seriesByIncarnation.put(
+        incarnation, new Series(firstMillis, expiryMillis, isFileSystemFault(failure)));
+    return nowMillis - firstMillis;
   }
 
   private boolean haveAllPlannersFailed(Failure failure) {
@@ -274,7 +309,7 @@ final class AccessFailures {
   }
 
   private static String describeFault(Failure failure) {
-    String verb = Failures.isRefusal(failure) ? "access" : "read";
+    String verb = Failures.isRefusal(failure) || isFileSystemFault(failure) ? "access" : "read";
     return "cannot %s a location that the leader can %s: %s"
         .formatted(verb, verb, failure.getMessage());
   }
@@ -299,6 +334,10 @@ final class AccessFailures {
   private boolean canRepeatRequest(Failure failure, JobLocations locations) throws IOException {
     Storage storage = context.getStorage();
     String location = failure.getLocations(0);
+    if (isFileSystemFault(failure)) {
+      probeFileSystem(failure, locations);
+      return true;
+    }
     if (canReadAny(failure.getLocationsList())) {
       // Unless the leader has a mount that the worker lacks, the claim may be on a bare mount
       // point.
@@ -308,9 +347,7 @@ final class AccessFailures {
                   .length()
               > failure.getMountLocation().length();
     }
-    if (!Failures.isRefusal(failure)
-        || Stream.of(locations.jobDirectory(), locations.stagingDirectory())
-            .noneMatch(directory -> location.startsWith(directory + "/"))) {
+    if (!Failures.isRefusal(failure) || findOwnDirectory(location, locations).isEmpty()) {
       return false;
     }
     String probeLocation = location + ".probe";
@@ -319,6 +356,41 @@ final class AccessFailures {
     }
     storage.deleteRecursively(probeLocation);
     return true;
+  }
+
+  /**
+   * Throws if the leader has the error too, which may affect only one byte range, or only writes.
+   */
+  private void probeFileSystem(Failure failure, JobLocations locations) throws IOException {
+    Storage storage = context.getStorage();
+    String location = failure.getLocations(0);
+    if (storage.getStatus(location).filter(FileStatus::isDirectory).isPresent()) {
+      StorageProbes.probeListing(storage, location);
+    } else {
+      StorageProbes.probeRead(storage, location, failure.getOffset(), failure.getByteCount());
+    }
+    Optional<String> directory =
+        FencedDirectories.findFence(location).or(() -> findOwnDirectory(location, locations));
+    if (directory.isPresent()) {
+      StorageProbes.probeWrite(
+          storage, findFirstNewPath(directory.get(), location), failure.getByteCount());
+    }
+  }
+
+  /** Returns the outermost missing parent below {@code directory}, or else {@code location}. */
+  private String findFirstNewPath(String directory, String location) throws IOException {
+    for (String parent : FencedDirectories.listParents(directory, location)) {
+      if (context.getStorage().getStatus(parent).isEmpty()) {
+        return parent;
+      }
+    }
+    return location;
+  }
+
+  private static Optional<String> findOwnDirectory(String location, JobLocations locations) {
+    return Stream.of(locations.jobDirectory(), locations.stagingDirectory())
+        .filter(directory -> location.startsWith(directory + "/"))
+        .findFirst();
   }
 
   private boolean canReadAny(List<String> locations) throws IOException {

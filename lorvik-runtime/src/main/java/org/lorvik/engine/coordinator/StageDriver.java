@@ -193,7 +193,7 @@ final class StageDriver {
       return;
     }
     pauseReason = "";
-    accessFailures.recordSuccess();
+    accessFailures.recordSuccess(attempt.worker());
     exits.clearExits(taskIndex);
     results.addResult(new StageLineage.Output(attempt.task(), result, stageNumber, incarnation));
     if (result.hasPlan()) {

@@ -1,7 +1,6 @@
 package org.lorvik.engine.worker;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,20 +16,15 @@ import org.lorvik.engine.protocol.CallTimeouts;
 import org.lorvik.engine.protocol.IoMonitor;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.storage.BlockingCall;
-import org.lorvik.storage.Durability;
 import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.Locations;
-import org.lorvik.storage.Storage;
-import org.lorvik.storage.StorageOutput;
-import org.lorvik.storage.TemporaryNames;
+import org.lorvik.storage.StorageProbes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Finds this worker's I/O calls that do not return, and repeats those of other workers. */
 final class IoWatchdog {
   private static final Logger LOGGER = LoggerFactory.getLogger(IoWatchdog.class);
-  private static final int PROBE_BUFFER_BYTES = 64 << 10;
-  private static final long MAX_PROBE_WRITE_BYTES = 64 << 20;
   // Concurrent probes add to the load of slow storage, but a hung one must not prevent all others.
   private static final long EXCLUSIVE_PROBE_MILLIS = 30_000;
   private static final int MAX_PROBE_COUNT = 64;
@@ -184,12 +178,12 @@ final class IoWatchdog {
     if (stall.getIsLocal()) {
       probeLogDisk();
     } else if (stall.getIsListing()) {
-      // No entry has this prefix, so the probe retains none.
-      resources.storage().listByPrefix(stall.getLocation(), TemporaryNames.createName());
+      StorageProbes.probeListing(resources.storage(), stall.getLocation());
     } else if (stall.getIsRead()) {
-      probeRead(resources.storage(), stall);
+      StorageProbes.probeRead(
+          resources.storage(), stall.getLocation(), stall.getOffset(), stall.getByteCount());
     } else {
-      probeWrite(resources.storage(), stall);
+      StorageProbes.probeWrite(resources.storage(), stall.getLocation(), stall.getByteCount());
     }
     return true;
   }
@@ -201,40 +195,6 @@ final class IoWatchdog {
     } finally {
       file.releaseFile();
       resources.logDisk().deleteUnusedFiles();
-    }
-  }
-
-  /** Reads the same range, since only a part of a striped or cached file may hang. */
-  private static void probeRead(Storage storage, IoStall stall) throws IOException {
-    String location = stall.getLocation();
-    if (storage.getStatus(location).filter(status -> !status.isDirectory()).isPresent()) {
-      try (InputStream input = storage.openStream(location, stall.getOffset())) {
-        for (long remainingBytes = Math.max(1, stall.getByteCount());
-            remainingBytes > 0;
-            remainingBytes -= PROBE_BUFFER_BYTES) {
-          input.readNBytes((int) Math.min(remainingBytes, PROBE_BUFFER_BYTES));
-        }
-      }
-    }
-  }
-
-  /** Writes as many bytes, since a small write succeeds even on saturated storage. */
-  private static void probeWrite(Storage storage, IoStall stall) throws IOException {
-    String location = stall.getLocation();
-    String directory = location.substring(0, location.lastIndexOf('/'));
-    // The directory of a job that has ended must not be created again. S3 has none.
-    if (location.startsWith("s3:") || storage.getStatus(directory).isPresent()) {
-      String file = directory + "/" + TemporaryNames.createName();
-      byte[] buffer = new byte[PROBE_BUFFER_BYTES];
-      try (StorageOutput output = storage.createFile(file, Durability.DURABLE)) {
-        for (long remainingBytes = Math.clamp(stall.getByteCount(), 1, MAX_PROBE_WRITE_BYTES);
-            remainingBytes > 0;
-            remainingBytes -= buffer.length) {
-          output.write(buffer, 0, (int) Math.min(remainingBytes, buffer.length));
-        }
-        output.commit();
-      }
-      storage.deleteRecursively(file);
     }
   }
 }

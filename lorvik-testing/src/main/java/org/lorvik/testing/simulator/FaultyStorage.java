@@ -48,6 +48,9 @@ final class FaultyStorage implements Storage {
   BiFunction<Integer, String, Optional<IOException>> creationErrorInjector =
       (_, _) -> Optional.empty();
 
+  /** Returns, by host and location, the error of any request, if there is one. */
+  BiFunction<Integer, String, Optional<IOException>> hostErrorInjector = (_, _) -> Optional.empty();
+
   /** Receives the location of each deletion before it takes effect. */
   Consumer<String> deletionListener = _ -> {};
 
@@ -93,6 +96,11 @@ final class FaultyStorage implements Storage {
             if (error.isPresent()) {
               throw error.get();
             }
+          }
+          Optional<IOException> hostError =
+              hostErrorInjector.apply(host, String.valueOf(arguments[0]));
+          if (hostError.isPresent() && method.getExceptionTypes().length > 0) {
+            throw hostError.get();
           }
           requestListener.accept(method.getName(), String.valueOf(arguments[0]));
           boolean isAbsent =

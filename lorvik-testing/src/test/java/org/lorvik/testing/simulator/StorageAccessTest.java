@@ -20,6 +20,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.proto.JobData;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.storage.FencedDirectories;
+import org.lorvik.storage.FileSystemFaultException;
 import org.lorvik.storage.MissingClaimException;
 import org.lorvik.storage.PermanentStorageException;
 import org.lorvik.storage.StorageExceptions;
@@ -201,6 +203,43 @@ class StorageAccessTest {
     assertThat(jobs.getFirst().getEventTotals().getLostWorkerCount()).isEqualTo(expectedLostCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/input/", "/graph/", "/output-0/"})
+  void jobCompletesWithoutWorkerWithStaleMount(String directory) {
+    Set<Integer> faultyHosts = new HashSet<>();
+    List<JobData> jobs =
+        runFault(
+            JobData::hasClaim,
+            cluster -> {
+              cluster.expectedEvictionCause = "Stale file handle";
+              injectStaleMount(
+                  cluster,
+                  directory,
+                  host -> {
+                    if (host > 0 && faultyHosts.isEmpty()) {
+                      faultyHosts.add(host);
+                    }
+                    return faultyHosts.contains(host);
+                  });
+            });
+
+    assertThat(faultyHosts).hasSize(1);
+    assertThat(jobs.getFirst().getState().getState()).isEqualTo(JobState.COMPLETED);
+    assertThat(jobs.getFirst().getEventTotals().getLostWorkerCount()).isLessThanOrEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/input/, 0", "/graph/, 0", "/output-0/, 0", "/input/, 1", "/output-0/, 1"})
+  void staleMountOfAllWorkersEvictsNone(String directory, int firstFaultyHost) {
+    List<JobData> jobs =
+        runFault(
+            JobData::hasClaim,
+            cluster -> injectStaleMount(cluster, directory, host -> host >= firstFaultyHost));
+
+    assertPaused(jobs, "Stale file handle");
+    assertThat(jobs.getFirst().getEventTotals().getLostWorkerCount()).isZero();
+  }
+
   @Test
   void jobCompletesOnOnlyRepairedWorker() {
     List<JobData> jobs =
@@ -351,6 +390,16 @@ class StorageAccessTest {
     assertThat(jobs.getFirst().getState().getReason()).contains(expectedReason);
   }
 
+  private static void injectStaleMount(
+      Cluster cluster, String directory, IntPredicate isFaultyHost) {
+    cluster.storage.hostErrorInjector =
+        (host, location) ->
+            location.contains(directory) && isFaultyHost.test(host)
+                ? Optional.of(
+                    new FileSystemFaultException(location, 0, 0, "Stale file handle", null))
+                : Optional.empty();
+  }
+
   private static void injectCreationError(
       Cluster cluster, int workerCount, String name, Function<String, IOException> createError) {
     // The first workers that write there are the faulty ones.
@@ -385,6 +434,7 @@ class StorageAccessTest {
                 jobs.addAll(listJobs(cluster));
                 cluster.storage.isUnmounted = (_, _) -> false;
                 cluster.storage.errorInjector = _ -> Optional.empty();
+                cluster.storage.hostErrorInjector = (_, _) -> Optional.empty();
                 cluster.storage.creationErrorInjector = (_, _) -> Optional.empty();
               });
         };
