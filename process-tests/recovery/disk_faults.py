@@ -72,10 +72,10 @@ int statx(int directory, const char *path, int flags, unsigned mask, struct stat
 class DiskFaults:
     """Must be created before the processes of process_ids start."""
 
-    def __init__(self, cluster, process_ids):
+    def __init__(self, cluster, process_ids, extra_source=""):
         self.directory = cluster.directory / "disk-faults"
         self.directory.mkdir()
-        (self.directory / "faults.c").write_text(SOURCE)
+        (self.directory / "faults.c").write_text(SOURCE + extra_source)
         library = self.directory / "faults.so"
         run_command("cc", "-shared", "-fPIC", "-o", library, self.directory / "faults.c", "-ldl")
         for process_id in process_ids:

@@ -8,11 +8,10 @@ With --control no call fails. Needs cc.
 import errno
 import shutil
 import sys
-import time
 from dataclasses import dataclass
 
 from disk_faults import DiskFaults
-from fault_cluster import Cluster, run_script, select_cases
+from fault_cluster import Cluster, require_condition, run_script, select_cases
 
 WORKER_IDS = ["w0", "w1", "w2"]
 VERTEX_COUNT = 5000
@@ -34,6 +33,15 @@ public final class Constant implements VertexProgram {
   }
 }
 """
+# The call "block" is a read that includes the byte at BAD_OFFSET.
+BAD_BLOCK_SOURCE = """
+#define BAD_OFFSET 20000
+ssize_t read(int file, void *buffer, size_t count) {
+  off_t offset = lseek(file, 0, SEEK_CUR);
+  int has_bad_byte = offset >= 0 && offset <= BAD_OFFSET && offset + count > BAD_OFFSET;
+  return has_bad_byte && apply_descriptor_rule("block", file) ? -1 : NEXT(read)(file, buffer, count);
+}
+"""
 
 
 @dataclass
@@ -49,6 +57,7 @@ FAULTS_BY_CASE = {
     "delayed_error": Fault("output", errno.EIO, calls="open", delay_ms=6000),
     "sync": Fault("output", errno.EIO, calls="sync"),
     "input": Fault("input", errno.ESTALE),
+    "bad_block": Fault("input", errno.EIO, calls="block"),
     "graph": Fault("graph", errno.EIO),
     "jar": Fault("program.jar", errno.ESTALE),
     "values": Fault("values.tsv", errno.EIO),
@@ -76,12 +85,14 @@ def create_run_spec(cluster, path):
 
 def check_case(case, fault, faulty_ids):
     with Cluster() as cluster:
-        faults = DiskFaults(cluster, faulty_ids)
+        faults = DiskFaults(cluster, faulty_ids, BAD_BLOCK_SOURCE if fault.calls == "block" else "")
         is_outage = "c0" in faulty_ids
         if is_outage:
             cluster.kill_processes(["c0"])
             cluster.start_process("c0", "coordinator")
-        cluster.start_workers(WORKER_IDS)
+        # Any worker may get the task that reads such a file, so w0 must be alone until it has failed.
+        has_late_workers = fault.name in ("input", "values.tsv") and faulty_ids == ["w0"]
+        cluster.start_workers(faulty_ids if has_late_workers else WORKER_IDS)
         path = cluster.directory / "share" / fault.name
         path.parent.mkdir()
         run_spec = create_run_spec(cluster, path)
@@ -97,13 +108,15 @@ def check_case(case, fault, faulty_ids):
         else:
             start_fault()
             job_id = cluster.submit_job("share/output", run=run_spec)
+        if has_late_workers:
+            require_condition(lambda: cluster.get_status(job_id)["state"] == "PAUSED", 120, "the error of w0")
+            cluster.start_workers(WORKER_IDS[1:])
         if is_outage:
             status = cluster.wait_for_end_or_pause(job_id, OUTAGE_SECONDS, timeout_seconds=300)
             if status["state"] != "PAUSED":
                 return [f"{case}: during the outage, the job is {status['state']}: {status['reason']}"]
             for process_id in faulty_ids:
                 faults.remove_rule(process_id)
-                time.sleep(0.5)
         status = cluster.wait_for_end_or_pause(job_id, max_pause_seconds=100, timeout_seconds=300)
         print(f"{case}:")
         cluster.print_events(job_id)

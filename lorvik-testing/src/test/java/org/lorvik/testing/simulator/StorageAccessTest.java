@@ -229,11 +229,11 @@ class StorageAccessTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"/input/, 0", "/graph/, 0", "/output-0/, 0", "/input/, 1", "/output-0/, 1"})
+  @CsvSource({"/input/, 0", "/graph/, 0", "/output-0/, 0", "/input/, 1", "/graph/, 1"})
   void staleMountOfAllWorkersEvictsNone(String directory, int firstFaultyHost) {
     List<JobData> jobs =
         runFault(
-            JobData::hasClaim,
+            directory.equals("/graph/") ? JobData::hasGraph : JobData::hasClaim,
             cluster -> injectStaleMount(cluster, directory, host -> host >= firstFaultyHost));
 
     assertPaused(jobs, "Stale file handle");
