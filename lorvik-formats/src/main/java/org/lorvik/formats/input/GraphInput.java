@@ -45,10 +45,27 @@ public final class GraphInput {
     InputOptions userOptions = InputOptions.create(options, isVertexFile);
     List<ListedFile> files = InputLister.listFiles(storage, location, userOptions);
     InputOptions tableOptions = HivePartitions.selectKeys(files, userOptions);
-    Set<String> rejectedLocations = RejectedFiles.findLocations(files, userOptions);
+    Set<String> rejectedLocations = RejectedFiles.findLocations(storage, files, userOptions);
     List<ListedFile> acceptedFiles =
         files.stream().filter(file -> !rejectedLocations.contains(file.location())).toList();
-    IdType idType = detectIdType(storage, acceptedFiles, tableOptions);
+    Optional<IdType> detectedType = detectIdType(storage, acceptedFiles, tableOptions);
+    // Without an accepted edge, the rejected ones decide how a vertex file is read.
+    for (ListedFile file : files) {
+      if (detectedType.isEmpty() && rejectedLocations.contains(file.location())) {
+        Storage uncheckedStorage = InputSnapshot.getUncheckedStorage(storage);
+        detectedType =
+            RejectedFiles.readIfIntact(
+                    storage,
+                    file.location(),
+                    tableOptions,
+                    _ -> detectIdType(uncheckedStorage, List.of(file), tableOptions))
+                .orElse(Optional.empty());
+      }
+    }
+    IdType idType =
+        tableOptions.hasValue("id_type")
+            ? tableOptions.getIdType()
+            : detectedType.orElse(IdType.INTEGER);
     InputOptions resolvedOptions =
         ParquetReader.detectBinaryIds(storage, acceptedFiles, tableOptions.withIdType(idType));
     return splitFiles(storage, files, resolvedOptions, targetBytes);
@@ -57,7 +74,7 @@ public final class GraphInput {
   static List<InputSplit> splitFiles(
       Storage storage, List<ListedFile> files, InputOptions options, long targetBytes)
       throws IOException {
-    Set<String> rejectedLocations = RejectedFiles.findLocations(files, options);
+    Set<String> rejectedLocations = RejectedFiles.findLocations(storage, files, options);
     InputOptions rejectedOptions = options.withValue(RejectedFiles.OPTION, "true");
     IOFunction<ListedFile, List<InputSplit>> splitter =
         file ->
@@ -78,8 +95,8 @@ public final class GraphInput {
     }
   }
 
-  private static IdType detectIdType(Storage storage, List<ListedFile> files, InputOptions options)
-      throws IOException {
+  private static Optional<IdType> detectIdType(
+      Storage storage, List<ListedFile> files, InputOptions options) throws IOException {
     Optional<IdType> detected = Optional.empty();
     InputFile emptyParquetFile = null;
     for (int index = 0; index < files.size() && detected.isEmpty(); index++) {
@@ -108,7 +125,7 @@ public final class GraphInput {
         detected = reader.resolveTable().findIdType();
       }
     }
-    return options.hasValue("id_type") ? options.getIdType() : detected.orElse(IdType.INTEGER);
+    return detected;
   }
 
   private static List<InputSplit> splitFile(

@@ -173,10 +173,15 @@ final class HivePartitions {
             .toList();
     return location -> {
       Map<String, String> values = parseLocation(location, false);
-      return conditions.stream()
-          .anyMatch(
-              condition ->
-                  rejectsValue(condition, values.get(condition.columnName), options, location));
+      try {
+        return conditions.stream()
+            .anyMatch(
+                condition ->
+                    rejectsValue(condition, values.get(condition.columnName), options, location));
+      } catch (InvalidInputException _) {
+        // The file's reader reports the key's value, unless a stored column overrides it.
+        return false;
+      }
     };
   }
 

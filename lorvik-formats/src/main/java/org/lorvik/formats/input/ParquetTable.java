@@ -110,12 +110,25 @@ final class ParquetTable {
     return index >= storedColumns.size() && HivePartitions.isAmbiguousKey(file, names.get(index));
   }
 
-  /** Returns whether only its position selects an id column, and none is {@code indexName}. */
+  /**
+   * Returns whether a position or a weaker name selects an id column, but not {@code indexName}.
+   */
   boolean guessesIdColumnInsteadOf(String indexName) {
-    return !Columns.hasKnownNames(names, file.options)
-        && columns.listIdColumns().stream().map(names::get).noneMatch(indexName::equals)
-        && (isSelectedByPosition(columns.source(), "source_column")
-            || isSelectedByPosition(columns.target(), "target_column"));
+    return columns.listIdColumns().stream().map(names::get).noneMatch(indexName::equals)
+        && (ColumnNames.parseNames(List.of(indexName)).stream().anyMatch(this::outranksIdColumn)
+            || (!Columns.hasKnownNames(names, file.options)
+                && (isSelectedByPosition(columns.source(), "source_column")
+                    || isSelectedByPosition(columns.target(), "target_column"))));
+  }
+
+  /** Returns true for a {@code name} such as source, if a name such as source_type has its role. */
+  private boolean outranksIdColumn(ColumnNames.Candidate name) {
+    int index = name.isSource() ? columns.source() : columns.target();
+    return name.qualifier().isEmpty()
+        && !file.options.isVertexFile()
+        && !file.options.hasValue(name.isSource() ? "source_column" : "target_column")
+        && ColumnNames.parseNames(names).stream()
+            .anyMatch(other -> other.index() == index && !other.qualifier().isEmpty());
   }
 
   private boolean isSelectedByPosition(int index, String option) {

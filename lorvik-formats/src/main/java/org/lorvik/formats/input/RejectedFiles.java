@@ -26,7 +26,8 @@ final class RejectedFiles {
    * complete. Returns none if the filter accepts no file with content, since the key may then be a
    * directory above the input that shares its name with a stored column.
    */
-  static Set<String> findLocations(List<ListedFile> files, InputOptions options) {
+  static Set<String> findLocations(Storage storage, List<ListedFile> files, InputOptions options)
+      throws IOException {
     if (!options.hasValue("filter")) {
       return Set.of();
     }
@@ -37,9 +38,18 @@ final class RejectedFiles {
             .map(ListedFile::location)
             .filter(isRejected)
             .collect(Collectors.toSet());
-    return files.stream().anyMatch(file -> file.size() > 0 && !locations.contains(file.location()))
-        ? locations
-        : Set.of();
+    Optional<ListedFile> acceptedFile =
+        files.stream()
+            .filter(file -> file.size() > 0 && !locations.contains(file.location()))
+            .findFirst();
+    if (locations.isEmpty() || acceptedFile.isEmpty()) {
+      return Set.of();
+    }
+    // An unreadable file is taken to store the same columns as an accepted one.
+    Predicate<String> isRejectedByKey =
+        HivePartitions.createRejectionTest(
+            options, readStoredNames(storage, acceptedFile.get().location(), options));
+    return locations.stream().filter(isRejectedByKey).collect(Collectors.toSet());
   }
 
   /** Returns whether the split is marked, and no stored column overrides its directory's key. */
@@ -48,9 +58,7 @@ final class RejectedFiles {
     if (!options.isTrue(OPTION)) {
       return false;
     }
-    List<String> storedNames =
-        readIfIntact(storage, split.location(), options, RejectedFiles::listStoredNames)
-            .orElse(List.of());
+    List<String> storedNames = readStoredNames(storage, split.location(), options);
     return HivePartitions.createRejectionTest(options, storedNames).test(split.location());
   }
 
@@ -76,6 +84,12 @@ final class RejectedFiles {
       }
     }
     return rows;
+  }
+
+  private static List<String> readStoredNames(
+      Storage storage, String location, InputOptions options) throws IOException {
+    return readIfIntact(storage, location, options, RejectedFiles::listStoredNames)
+        .orElse(List.of());
   }
 
   private static List<String> listStoredNames(InputFile file) throws IOException {

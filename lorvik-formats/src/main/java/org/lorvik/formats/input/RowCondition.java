@@ -33,11 +33,15 @@ final class RowCondition {
       Pattern.compile("[-+]?(\\d++\\.?+\\d*+|\\.\\d++)([eE][-+]?\\d{1,8})?");
   private static final Pattern PLAIN_NUMBER = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?");
   private static final Pattern NUMERIC_PREFIX = Pattern.compile("[-+.\\p{Sc}]*+\\d");
+  // The end of T11-30 is no offset.
+  private static final String ZONE =
+      "(?<zone>(?: ?Z| UTC| ?(?<offset>(?:\\+|(?<![T ]\\d\\d)-)\\d\\d(?::?\\d\\d)?)(?:"
+          + " [A-Z]{3,5})?)\\z)?";
   private static final Pattern TIMESTAMP =
       Pattern.compile(
-          "\\d{4}-\\d\\d-\\d\\d[T"
-              + " ](\\d\\d|\\d(?=:|\\z))(?::(\\d\\d)(?::(\\d\\d)(?:\\.(\\d{1,9}))?)?)?(?:(?:Z| UTC|"
-              + " ?\\+00(?::?00)?)\\z)?");
+          "\\d{4}-\\d\\d-\\d\\d[T ](\\d\\d|\\d(?=:|\\z))"
+              + "(?::(\\d\\d)(?::(\\d\\d)(?:\\.(\\d{1,9}))?)?)?"
+              + ZONE);
   private static final String ZERO_FRACTION = "000000000";
   private static final String MIDNIGHT = "T00:00:00." + ZERO_FRACTION;
   private static final int DATE_LENGTH = 10;
@@ -153,9 +157,11 @@ final class RowCondition {
           value -> Objects.equals(parseBoolean(value), parseBoolean(literal)));
     }
     String text = normalizeTimestamp(removeQuotes(literal));
+    String offset = findZoneOffset(removeQuotes(literal));
     return getInfinitySign(literal) != 0
         ? value -> getInfinitySign(value) == getInfinitySign(literal)
         : value -> {
+          checkZoneOffset(value, offset);
           checkDateFormat(value, text, /* isOrdered= */ false);
           return normalizeTimestamp(value).equals(text);
         };
@@ -194,6 +200,7 @@ final class RowCondition {
       return value -> !isNull(value) && acceptsOrder.test(compareInfinity(value, literal));
     }
     String text = normalizeTimestamp(removeQuotes(literal));
+    String offset = findZoneOffset(removeQuotes(literal));
     boolean resemblesNumber = NUMERIC_PREFIX.matcher(literal).lookingAt();
     // Among words, NA is one too.
     boolean isWord = !text.isEmpty() && Character.isLetter(text.codePointAt(0));
@@ -201,6 +208,7 @@ final class RowCondition {
       if (resemblesNumber && NUMBER.matcher(value).matches()) {
         throw createQuotingError(value, literal, "a plain number");
       }
+      checkZoneOffset(value, offset);
       checkDateFormat(value, text, /* isOrdered= */ true);
       boolean isMissing =
           isWord ? value.isEmpty() || value.equals(TextIds.DATABASE_NULL) : isNull(value);
@@ -220,7 +228,28 @@ final class RowCondition {
     }
   }
 
-  /** Pads a time to nanoseconds and omits UTC and midnight, so that all spellings compare equal. */
+  private void checkZoneOffset(String value, String literalOffset) {
+    String offset = literalOffset.isEmpty() ? "" : findZoneOffset(value);
+    if (!offset.isEmpty() && !offset.equals(literalOffset)) {
+      throw InvalidValueException.createAmbiguityError(
+          "the filter compares '%s' in column '%s' with a time in the zone %s; write the filter's time in the column's zone"
+              .formatted(InputReading.truncateValue(value), columnName, literalOffset));
+    }
+  }
+
+  /** Returns a timestamp's offset, such as +0200, or "" if it has no zone. */
+  private static String findZoneOffset(String text) {
+    Matcher timestamp = TIMESTAMP.matcher(text);
+    if (!timestamp.matches() || timestamp.group("zone") == null) {
+      return "";
+    }
+    String offset = Objects.requireNonNullElse(timestamp.group("offset"), "+00").replace(":", "");
+    return (offset.length() == "+00".length() ? offset + "00" : offset).replace("-0000", "+0000");
+  }
+
+  /**
+   * Pads a time to nanoseconds and omits its zone and midnight, so that spellings compare equal.
+   */
   private static String normalizeTimestamp(String text) {
     if (!text.startsWith(" ", DATE_LENGTH) && !text.startsWith("T", DATE_LENGTH)) {
       return text;

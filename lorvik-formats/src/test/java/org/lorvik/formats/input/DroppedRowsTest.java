@@ -86,6 +86,10 @@ class DroppedRowsTest {
           c!=2026-01-15T11:00 | 2026-01-15 11:00:00+00:00 | false
           c>2026-01-15T11:00:00Z | 2026-01-15T11:00:00.5Z | true
           c=2026-01-15     | 2026-01-15 00:00:00 | true
+          c<=2026-01-15T11:00Z | 2026-01-15 11:00:00 +0000 UTC | true
+          c<=2026-01-15T11:00 | 2026-01-15 11:00:00-05:00 | true
+          c=2026-01-15T11:00+02 | 2026-01-15 11:00:00+02:00 | true
+          c=2026-01-15T11-30 | 2026-01-15T11-45 | false
           c=2026-01-15     | 10.0.0.1          | false
           c=2026-01-15     | v2                | false
           c>=2026-01-15    | infinity          | true
@@ -113,6 +117,13 @@ class DroppedRowsTest {
           .as("%s <= %s", value, literal)
           .isEqualTo(!value.isAfter(literal));
     }
+  }
+
+  @Test
+  void refusesTimestampsOfDifferentZones() {
+    RowCondition condition = parseFilter("c<=2026-01-15T11:00Z").getFirst();
+    assertThatThrownBy(() -> condition.acceptsValue("2026-01-15 12:00+02:00"))
+        .hasMessageContaining("in the column's zone");
   }
 
   private static LocalDateTime drawTimestamp(Random random) {

@@ -141,6 +141,10 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
 
   @Override
   public boolean isOpenForWriting(String location) throws IOException {
+    // For a snapshot, isFileClosed describes the live file.
+    if (location.contains("/.snapshot/")) {
+      return false;
+    }
     return callBackend(
         "access",
         location,
@@ -161,8 +165,15 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
         callBackend(
             "locate",
             location,
-            () ->
-                getFileSystem(location).getFileBlockLocations(toPath(location), offset, length))) {
+            () -> {
+              try {
+                return getFileSystem(location)
+                    .getFileBlockLocations(toPath(location), offset, length);
+              } catch (FileNotFoundException _) {
+                // The file's reader decides whether it is required.
+                return new BlockLocation[0];
+              }
+            })) {
       long byteCount =
           Math.min(offset + length, block.getOffset() + block.getLength())
               - Math.max(offset, block.getOffset());
