@@ -9,4 +9,4 @@ The calls that outlast its last job pause no other job. That job's memory stays 
 
 **Tests.** The script, a model tester's `recovery/cancelled_load_blocks_next_job`, and `BlockedIoTest.memoryShortageBehindCallOfEndedJobEvictsWorker`.
 
-**Cost and limits.** A new field in the control protocol. A call does not name its job. If the worker also holds a paused job, the call still shows another job as `PAUSED` after 25 s without progress.
+**Cost and limits.** A new field in the control protocol. A call does not name its job. If the worker also holds a paused job [with pending work](bug-ended-call-pauses-next-job.md), the call still shows another job as `PAUSED` after 25 s without progress.

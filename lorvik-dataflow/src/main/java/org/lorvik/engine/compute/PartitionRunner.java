@@ -2,26 +2,30 @@ package org.lorvik.engine.compute;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.api.VertexProgram;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.program.FailureLatch;
 import org.lorvik.engine.program.ProgramClass;
+import org.lorvik.engine.program.ProgramSchema;
 import org.lorvik.engine.proto.SuperstepRecord;
 
 /** One thread's program instance and scratch memory, which run supersteps of partitions. */
 public final class PartitionRunner implements AutoCloseable {
   private final int threadIndex;
   private final StoredGraph graph;
-  private final ProgramClass.Instance instance;
+  private final ProgramSchema schema;
   private final long jobSeed;
   private final VertexLoop loop;
   private final ChannelReader[] readers;
   private final boolean hasEagerQueue;
   private final BytesAccess bytesAccess;
   private final FailureLatch latch;
+  private volatile @Nullable VertexProgram program;
 
   /** Creates a runner that owns {@code instance}. */
   public PartitionRunner(
@@ -32,7 +36,8 @@ public final class PartitionRunner implements AutoCloseable {
       long jobSeed) {
     this.threadIndex = threadIndex;
     this.graph = graph;
-    this.instance = instance;
+    this.schema = instance.schema();
+    this.program = instance.program();
     this.jobSeed = jobSeed;
     this.loop = VertexLoop.COPIES.get(instance.program().getClass());
     this.readers =
@@ -80,15 +85,7 @@ public final class PartitionRunner implements AutoCloseable {
     }
     VertexCursor cursor =
         new VertexCursor(
-            threadIndex,
-            graph,
-            instance.schema(),
-            jobSeed,
-            previous,
-            partition,
-            readers,
-            bytesAccess,
-            latch);
+            threadIndex, graph, schema, jobSeed, previous, partition, readers, bytesAccess, latch);
     partition
         .getChangedBlocks()
         .markVertices(cursor.getSuperstep(), partition.getActiveBitsAddress(), computedVertexCount);
@@ -112,6 +109,11 @@ public final class PartitionRunner implements AutoCloseable {
     }
   }
 
+  /** Drops the reference to the instance, and cancels the remaining partitions. Thread-safe. */
+  public void releaseInstance() {
+    program = null;
+  }
+
   @Override
   public void close() {
     for (ChannelReader reader : readers) {
@@ -120,15 +122,18 @@ public final class PartitionRunner implements AutoCloseable {
   }
 
   private void computePartition(Partition partition, VertexCursor cursor) {
+    VertexProgram currentProgram = program;
+    if (currentProgram == null) {
+      throw new CancellationException();
+    }
     try (PartitionView view = cursor.getPartition()) {
       runProgram(
-          () -> instance.program().computePartition(view),
+          () -> currentProgram.computePartition(view),
           () -> "computePartition for partition " + view.getNumber(),
           cursor.getSuperstep());
       runProgram(
           () ->
-              CompilationBarrier.runSeparately(
-                  loop.createLoop(instance.program(), cursor, partition)),
+              CompilationBarrier.runSeparately(loop.createLoop(currentProgram, cursor, partition)),
           () -> "computeVertex for vertex " + partition.getTopology().formatId(cursor.getId()),
           cursor.getSuperstep());
     }

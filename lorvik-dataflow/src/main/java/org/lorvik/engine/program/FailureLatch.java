@@ -8,18 +8,18 @@ import org.lorvik.api.VertexProgram;
  * thread uses it. See journal/hidden-failures.md.
  */
 public final class FailureLatch {
-  private final VertexProgram program;
+  private final Class<? extends VertexProgram> programClass;
   private @Nullable Throwable firstFailure;
 
   public FailureLatch(VertexProgram program) {
-    this.program = program;
+    this.programClass = program.getClass();
   }
 
   /** Called by an API method before it passes {@code failure} to the program. */
   public void recordFailure(Throwable failure) {
     if (firstFailure == null) {
       firstFailure = failure;
-    } else if (program.getClass().getClassLoader() instanceof JarClassLoader loader) {
+    } else if (programClass.getClassLoader() instanceof JarClassLoader loader) {
       // The program caught the first failure, and may retry the call forever.
       loader.abortLoops(firstFailure.toString());
     }
@@ -28,7 +28,7 @@ public final class FailureLatch {
   /** Returns the first failure of an API call in {@code code}, or else what it threw, or null. */
   public @Nullable Throwable runProgram(Runnable code) {
     firstFailure = null;
-    try (var _ = new ContextLoaderScope(program.getClass())) {
+    try (var _ = new ContextLoaderScope(programClass)) {
       code.run();
       return firstFailure;
     } catch (Throwable throwable) {

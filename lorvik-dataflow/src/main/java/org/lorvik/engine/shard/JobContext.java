@@ -174,6 +174,12 @@ final class JobContext implements AutoCloseable {
         });
   }
 
+  void releaseInstances() {
+    for (PartitionRunner runner : runners) {
+      runner.releaseInstance();
+    }
+  }
+
   @Override
   public void close() {
     heapRelease.run();

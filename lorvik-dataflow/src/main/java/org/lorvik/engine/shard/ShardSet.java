@@ -282,6 +282,14 @@ public final class ShardSet implements AutoCloseable {
     }
   }
 
+  /** Frees an ended job's instances while a blocked call delays {@link #close}. Thread-safe. */
+  public void releaseInstances() {
+    JobContext current = context;
+    if (current != null) {
+      current.releaseInstances();
+    }
+  }
+
   /** Also drops every reference to the program, since a hung write's callback retains this set. */
   @Override
   public void close() {

@@ -41,6 +41,7 @@ final class EpochDriver {
   private final ShardExits exits;
   private @Nullable EpochBarrier barrier;
   private boolean isEpochProposed;
+  private boolean hasJarCopyFailed;
   private boolean isBlockedByJarCopy;
   private String damagedCheckpoint = "";
   private String peerCheckpointError = "";
@@ -120,6 +121,11 @@ final class EpochDriver {
   }
 
   /** Returns whether a worker could not copy the jar, and no epoch has loaded it since. */
+  boolean hasJarCopyFailed() {
+    return hasJarCopyFailed;
+  }
+
+  /** Like {@link #hasJarCopyFailed}, but false once the job has yielded its workers. */
   boolean isBlockedByJarCopy() {
     return isBlockedByJarCopy;
   }
@@ -164,6 +170,7 @@ final class EpochDriver {
       accessFailures.observeProgress(worker, message);
       current.handleMessage(worker, message);
     } else if (failure.getIsJarCopy() && !accessFailures.recordJarFailure(worker, cluster)) {
+      hasJarCopyFailed = true;
       isBlockedByJarCopy = true;
       scheduleNewEpoch(current, "worker " + worker.getId() + " " + failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.WORKER_FAULT) {
@@ -305,7 +312,8 @@ final class EpochDriver {
     if (job.isOutcomeProposed()) {
       return;
     }
-    isBlockedByJarCopy &= !accessError.isEmpty() || !current.isSynced();
+    hasJarCopyFailed &= !accessError.isEmpty() || !current.isSynced();
+    isBlockedByJarCopy &= hasJarCopyFailed;
     List<ShardAssignment> movedShards = current.getReadyMove();
     if (revocations.hasRevokedShards()) {
       barrier = null;

@@ -118,7 +118,9 @@ final class IoStalls {
       stallsByIncarnation.put(worker.getIncarnation(), stall);
     }
     stall.report = report;
-    advanceStall(stall);
+    if (!report.getHasJobEnded()) {
+      advanceStall(stall);
+    }
   }
 
   void recordProbe(WorkerInfo witness, long stallId) {
@@ -178,6 +180,6 @@ final class IoStalls {
     long incarnation = worker.getIncarnation();
     return membership.isConnected(incarnation)
         && !cluster.isDraining(incarnation)
-        && !stallsByIncarnation.containsKey(incarnation);
+        && (!stallsByIncarnation.containsKey(incarnation) || hasStallOfEndedJob(worker));
   }
 }

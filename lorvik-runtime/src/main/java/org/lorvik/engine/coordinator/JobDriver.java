@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -190,6 +191,13 @@ final class JobDriver {
             || (epochs != null && epochs.isBlockedByJarCopy())
             || (stages != null && stages.isBlockedByExits())
             || (epochs != null && epochs.isBlockedByExits());
+  }
+
+  /** Returns when the job last attempted to run, if a worker could not copy its jar then. */
+  OptionalLong findJarFailureMillis() {
+    return epochs != null && epochs.hasJarCopyFailed()
+        ? OptionalLong.of(lastUnblockedMillis)
+        : OptionalLong.empty();
   }
 
   long getBlockedMillis() {

@@ -2,6 +2,8 @@ package org.lorvik.engine.coordinator;
 
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +92,11 @@ final class JobScheduler {
       activeDriver.yieldWorkers();
       activateJob(preempted, /* preemptedJob= */ null);
     } else if (activeDriver.getBlockedMillis() >= YIELD_DELAY_MILLIS) {
-      yieldWorkers(activeDriver);
+      ReplicatedJob nextJob = findNextJob();
+      if (nextJob != null) {
+        activeDriver.yieldWorkers();
+        activateJob(nextJob, /* preemptedJob= */ null);
+      }
     }
   }
 
@@ -119,11 +125,15 @@ final class JobScheduler {
     }
   }
 
-  /** Activates the first job in the queue that can run, if there is one. */
-  private void yieldWorkers(JobDriver blockedDriver) {
+  /**
+   * Returns the first job in the queue that can run, or else the job whose jar copy failed least
+   * recently, since only an attempt shows whether the disks have space.
+   */
+  private @Nullable ReplicatedJob findNextJob() {
     List<ReplicatedJob> queue = List.copyOf(cluster.getUnfinishedJobs());
     Set<Integer> independentIndexes =
         queue.size() > 1 ? dependencies.getIndependentIndexes(queue) : Set.of();
+    NavigableMap<Long, ReplicatedJob> jobsByJarFailureMillis = new TreeMap<>();
     for (int index = 0; index < queue.size(); index++) {
       ReplicatedJob job = queue.get(index);
       JobDriver driver = findDriver(job.getData().getNumber());
@@ -132,10 +142,14 @@ final class JobScheduler {
               ? membership.getLiveCount() >= job.getMinWorkerCount()
               : !driver.isBlocked() && !driver.getJob().isOutcomeProposed();
       if (canRun && (index == 0 || independentIndexes.contains(index))) {
-        blockedDriver.yieldWorkers();
-        activateJob(job, /* preemptedJob= */ null);
-        return;
+        OptionalLong failureMillis =
+            driver == null ? OptionalLong.empty() : driver.findJarFailureMillis();
+        if (failureMillis.isEmpty()) {
+          return job;
+        }
+        jobsByJarFailureMillis.putIfAbsent(failureMillis.getAsLong(), job);
       }
     }
+    return jobsByJarFailureMillis.isEmpty() ? null : jobsByJarFailureMillis.firstEntry().getValue();
   }
 }

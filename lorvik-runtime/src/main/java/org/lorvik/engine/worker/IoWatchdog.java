@@ -57,6 +57,11 @@ final class IoWatchdog {
     return stalledCall != null && stalledCall.getFailureCount() == 0;
   }
 
+  /** Returns whether the only overdue calls are those of ended jobs, whose threads are replaced. */
+  boolean hasStallOfEndedJob() {
+    return endedJobCalls.contains(stalledCall);
+  }
+
   /**
    * Returns a call that has exceeded its timeout, and the same one until it returns. Calls age by
    * {@code intervalMillis} instead of by the clock, so a pause of the process does not count.
@@ -95,7 +100,7 @@ final class IoWatchdog {
     return endedJobCalls.contains(call) ? 0 : call.getFailureCount() > 0 ? 1 : 2;
   }
 
-  /** Called when this worker's last job has ended. Replaces the threads that wait for storage. */
+  /** Called when a job has ended and no other has work. Replaces the threads blocked in storage. */
   void markEndedJobCalls() {
     markStorageCalls(endedJobCalls);
   }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.MessageLimit;
 import org.lorvik.engine.protocol.Scheduler;
@@ -24,6 +25,7 @@ final class JobChannel {
   private final Map<Scheduler.ExecutorKind, Integer> pendingWorkCounts =
       new EnumMap<>(Scheduler.ExecutorKind.class);
   private @Nullable Runnable onIdle;
+  private volatile boolean hasReportedMemoryShortage;
 
   JobChannel(
       long jobNumber,
@@ -91,6 +93,14 @@ final class JobChannel {
     return true;
   }
 
+  boolean hasPendingWork() {
+    return !pendingWorkCounts.isEmpty();
+  }
+
+  boolean hasReportedMemoryShortage() {
+    return hasReportedMemoryShortage;
+  }
+
   void sendMessage(WorkerMessage.Builder message) {
     if (!isClosed) {
       WorkerMessage built = message.setJobNumber(jobNumber).build();
@@ -102,6 +112,11 @@ final class JobChannel {
                     MessageLimit.describeExcess(
                         "a worker", built.getTypeCase(), built.getSerializedSize()))
                 .build();
+      }
+      Failure.Kind failureKind = built.getFailure().getKind();
+      if (failureKind == Failure.Kind.MEMORY_LIMIT
+          || failureKind == Failure.Kind.MEMORY_OVERDRAFT) {
+        hasReportedMemoryShortage = true;
       }
       network.sendToCoordinator(built);
     }

@@ -56,6 +56,7 @@ public final class Worker implements WorkerEvents {
   private boolean isKeepaliveScheduled;
   private long incarnation;
   private boolean isMember;
+  private boolean lackedMemoryAtEviction;
   private ByteString nonce = ByteString.EMPTY;
   private String clusterName = "";
   private long term;
@@ -214,9 +215,10 @@ public final class Worker implements WorkerEvents {
   }
 
   private void endJobs(long lastNumber, CoordinatorMessage message, Runnable onStopped) {
-    boolean hadJobs = !jobs.isEmpty();
+    int previousJobCount = jobs.getJobCount();
     jobs.endJobs(lastNumber, message.getUnfinishedJobNumbersList(), onStopped);
-    if (hadJobs && jobs.isEmpty()) {
+    // A call does not name its job.
+    if (jobs.getJobCount() < previousJobCount && !jobs.hasPendingWork()) {
       watchdog.markEndedJobCalls();
     }
     fence.rejectJobs(jobs::hasEnded);
@@ -269,6 +271,10 @@ public final class Worker implements WorkerEvents {
   }
 
   private void startNewIncarnation() {
+    if (isMember) {
+      WorkerJob job = jobs.findActiveJob();
+      lackedMemoryAtEviction = job != null && job.hasReportedMemoryShortage();
+    }
     jobs.closeJobs(_ -> true);
     incarnation = scheduler.nextRandomLong() | 1;
     isMember = false;
@@ -287,8 +293,11 @@ public final class Worker implements WorkerEvents {
   }
 
   private void sendRegistration() {
-    // New work would wait for the blocked thread. The unanswered heartbeats cause a reconnection.
-    if (!isMember && watchdog.hasStall()) {
+    // New work would wait for the blocked thread, or lack the memory that an ended job keeps. The
+    // unanswered heartbeats cause a reconnection.
+    if (!isMember
+        && watchdog.hasStall()
+        && (!watchdog.hasStallOfEndedJob() || lackedMemoryAtEviction)) {
       return;
     }
     Register.Builder register =

@@ -105,6 +105,14 @@ final class WorkerJob {
     return announcedShards.isEmpty();
   }
 
+  boolean hasPendingWork() {
+    return channel.hasPendingWork();
+  }
+
+  boolean hasReportedMemoryShortage() {
+    return channel.hasReportedMemoryShortage();
+  }
+
   long getLogBytes() {
     return logWriter.getUsedBytes();
   }
@@ -223,12 +231,18 @@ final class WorkerJob {
           shards.close();
           program.releaseProgram();
         });
+    if (channel.isIsolated()) {
+      shards.releaseInstances();
+    }
     program.scheduleIsolation();
     channel.getScheduler().replaceComputeThread();
   }
 
   /** Gives other jobs new compute threads, if this one occupies them and is inactive or ended. */
   void isolateComputeWork() {
+    if (channel.isClosed()) {
+      shards.releaseInstances();
+    }
     if ((channel.isClosed() || !channel.isActive())
         && program.isolateComputeWork("its call to storage")) {
       executor.suspendSuperstep();

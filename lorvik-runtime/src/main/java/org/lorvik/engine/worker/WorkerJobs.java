@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The jobs that have state on a worker. Only the active one has an open epoch. */
 final class WorkerJobs {
   private final Map<Long, WorkerJob> jobsByNumber = new TreeMap<>();
-  // The ended jobs whose work has not stopped.
+  // The closed jobs whose work has not stopped.
   private final Set<WorkerJob> stoppingJobs = new LinkedHashSet<>();
   private long activeJobNumber;
   // Every job up to this number has ended, except for unfinishedJobNumbers.
@@ -23,6 +23,15 @@ final class WorkerJobs {
 
   boolean isEmpty() {
     return jobsByNumber.isEmpty();
+  }
+
+  int getJobCount() {
+    return jobsByNumber.size();
+  }
+
+  /** Returns whether a job that has not ended may be waiting for an I/O call. */
+  boolean hasPendingWork() {
+    return jobsByNumber.values().stream().anyMatch(WorkerJob::hasPendingWork);
   }
 
   boolean hasEnded(long jobNumber) {
@@ -87,7 +96,7 @@ final class WorkerJobs {
 
   /** Drops the state of the selected jobs, without marking them as ended. */
   void closeJobs(LongPredicate isSelected) {
-    removeJobs(isSelected).forEach(job -> job.closeJob(() -> {}));
+    removeJobs(isSelected).forEach(job -> stopJob(job, () -> {}));
   }
 
   private List<WorkerJob> removeJobs(LongPredicate isSelected) {

@@ -67,6 +67,7 @@ class BlockedIoTest {
   private final List<JobStatus> statuses = new ArrayList<>();
   private long faultSeconds = DURATION / SECOND;
   private int lastMemberCount;
+  private Scenario.JobPlan secondJob = JOB.withMinWorkers(3);
 
   @ParameterizedTest
   @EnumSource
@@ -265,36 +266,88 @@ class BlockedIoTest {
             JOB.withMinWorkers(3),
             Work.SUPERSTEP,
             cluster -> {
-              // One read outlasts the first job, which ends after that read's timeout.
-              WorkerNode worker = cluster.workers.getFirst();
-              Work.IMPORT.blockWorker(worker, DURATION, 0);
-              worker.process.submitWork(ExecutorKind.CONCURRENT, () -> true, _ -> {}, _ -> {});
-              Work.IMPORT.blockWorker(worker, 0, 0);
-              cluster
-                  .workers
-                  .getLast()
-                  .process
-                  .blockExecutor(ExecutorKind.COMPUTE, 35 * SECOND, List::of);
+              WorkerNode worker = blockReadBeyondFirstJob(cluster);
               cluster.expectedEvictionCause = "an ended job keeps its memory";
               failAllocationOfSecondJob(cluster, worker);
             });
     assertThat(result.getEventCount("expected eviction")).isOne();
+    assertThat(lastMemberCount).isEqualTo(2);
+  }
+
+  @Test
+  void callOfEndedJobEvictsNoWorker() {
+    secondJob = JOB;
+    Cluster result = runFaultAfterEndedJob(cluster -> blockLastWorker(cluster, 60 * SECOND));
+    assertThat(result.evictionCauses).isEmpty();
+  }
+
+  @Test
+  void workerWithCallOfEndedJobIsWitness() {
+    secondJob = JOB;
+    Cluster result =
+        runFaultAfterEndedJob(
+            cluster -> {
+              cluster.expectedEvictionCause = Work.LOG.location;
+              cluster
+                  .workers
+                  .subList(1, 3)
+                  .forEach(worker -> Work.LOG.blockWorker(worker, 90 * SECOND, 0));
+            });
+    assertThat(result.getEventCount("expected eviction")).isEqualTo(2);
+  }
+
+  @Test
+  void workerWithCallOfEndedJobRejoins() {
+    faultSeconds = 100;
+    Cluster result =
+        runFaultAfterEndedJob(
+            cluster -> cluster.workers.getFirst().process.pauseProcess(20 * SECOND));
+    assertThat(result.evictionCauses).hasSize(1);
+    assertThat(lastMemberCount).isEqualTo(3);
+  }
+
+  private Cluster runFaultAfterEndedJob(Consumer<Cluster> fault) {
+    return runFault(
+        JOB.withMinWorkers(3),
+        Work.SUPERSTEP,
+        cluster -> {
+          var _ = blockReadBeyondFirstJob(cluster);
+          runInSecondJob(cluster, () -> fault.accept(cluster));
+        });
+  }
+
+  /** Returns the worker whose read outlasts the first job, which ends after that read's timeout. */
+  private static WorkerNode blockReadBeyondFirstJob(Cluster cluster) {
+    WorkerNode worker = cluster.workers.getFirst();
+    Work.IMPORT.blockWorker(worker, DURATION, 0);
+    worker.process.submitWork(ExecutorKind.CONCURRENT, () -> true, _ -> {}, _ -> {});
+    Work.IMPORT.blockWorker(worker, 0, 0);
+    blockLastWorker(cluster, 35 * SECOND);
+    return worker;
+  }
+
+  private static void blockLastWorker(Cluster cluster, long duration) {
+    cluster.workers.getLast().process.blockExecutor(ExecutorKind.COMPUTE, duration, List::of);
   }
 
   private static void failAllocationOfSecondJob(Cluster cluster, WorkerNode worker) {
+    runInSecondJob(
+        cluster,
+        () -> {
+          // A heartbeat precedes the failure.
+          blockLastWorker(cluster, 3 * SECOND);
+          cluster.queue.scheduleEvent(
+              2 * SECOND, () -> refuseAllocationsUntilEviction(cluster, worker));
+        });
+  }
+
+  private static void runInSecondJob(Cluster cluster, Runnable action) {
     cluster.eventListener =
         () -> {
           var snapshot = getLeader(cluster).coordinator.takeSnapshot();
           if (snapshot.getJobsCount() == 2 && snapshot.getJobs(1).hasGraph()) {
             cluster.eventListener = () -> {};
-            // A heartbeat precedes the failure.
-            cluster
-                .workers
-                .getLast()
-                .process
-                .blockExecutor(ExecutorKind.COMPUTE, 3 * SECOND, List::of);
-            cluster.queue.scheduleEvent(
-                2 * SECOND, () -> refuseAllocationsUntilEviction(cluster, worker));
+            action.run();
           }
         };
   }
@@ -428,7 +481,7 @@ class BlockedIoTest {
     return Objects.requireNonNull(cluster.log.findLeader());
   }
 
-  /** The second job needs all workers, so the simulation lasts until they have rejoined. */
+  /** By default the second job needs all workers, so the simulation lasts until they rejoin. */
   private Cluster runFault(Scenario.JobPlan job, Work work, Consumer<Cluster> fault) {
     Predicate<Cluster> isDue =
         cluster ->
@@ -439,7 +492,7 @@ class BlockedIoTest {
         Simulation.runScenario(
             new EventQueue(0, false),
             Scenario.createWithoutFaults(
-                3, 10 * MILLISECOND, Scenario.AMPLE_LOG_BYTES, job, JOB.withMinWorkers(3)),
+                3, 10 * MILLISECOND, Scenario.AMPLE_LOG_BYTES, job, secondJob),
             cluster -> {
               cluster.submitsInOrder = true;
               cluster.eventListener =
