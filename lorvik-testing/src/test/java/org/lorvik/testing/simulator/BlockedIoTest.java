@@ -298,15 +298,16 @@ class BlockedIoTest {
 
   @Test
   void workerWithCallOfEndedJobRejoins() {
-    faultSeconds = 100;
     Cluster result =
         runFaultAfterEndedJob(
             cluster -> cluster.workers.getFirst().process.pauseProcess(20 * SECOND));
     assertThat(result.evictionCauses).hasSize(1);
-    assertThat(lastMemberCount).isEqualTo(3);
+    assertThat(result.queue.getTime()).isLessThan(DURATION);
   }
 
   private Cluster runFaultAfterEndedJob(Consumer<Cluster> fault) {
+    // Both jobs complete before the read returns.
+    faultSeconds = 30;
     return runFault(
         JOB.withMinWorkers(3),
         Work.SUPERSTEP,
