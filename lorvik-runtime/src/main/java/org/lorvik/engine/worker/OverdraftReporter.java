@@ -1,13 +1,16 @@
 package org.lorvik.engine.worker;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.job.MemoryLimitException;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.MemoryOverdraft;
 import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.RunSpec;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.slf4j.Logger;
@@ -24,6 +27,7 @@ final class OverdraftReporter {
   private @Nullable MemoryOverdraft overdraft;
   private @Nullable WorkerEpoch openEpoch;
   private boolean hasReportedOverdraft;
+  private boolean keepsLog;
   // The own shards of the last epoch that an overdraft stopped.
   private List<ShardAssignment> stoppedShards = List.of();
 
@@ -36,7 +40,8 @@ final class OverdraftReporter {
   }
 
   /** Takes effect on the compute executor, so that the previous epoch's work is not reported. */
-  void startEpoch(WorkerEpoch epoch) {
+  void startEpoch(WorkerEpoch epoch, RunSpec run) {
+    keepsLog = CheckpointIntervals.keepsLog(run);
     MemoryOverdraft next =
         new MemoryOverdraft(
             pool,
@@ -76,22 +81,25 @@ final class OverdraftReporter {
     AtomicBoolean isReported = new AtomicBoolean();
     return refusal -> {
       if (!isReported.getAndSet(true)) {
-        String message = String.valueOf(refusal.getMessage());
         channel
             .getScheduler()
-            .scheduleCallback(0, () -> reportOverdraft(epoch, message, fitsSpillFile));
+            .scheduleCallback(0, () -> reportOverdraft(epoch, refusal, fitsSpillFile));
       }
     };
   }
 
-  private void reportOverdraft(WorkerEpoch epoch, String message, boolean fitsSpillFile) {
+  private void reportOverdraft(
+      WorkerEpoch epoch, MemoryLimitException refusal, boolean fitsSpillFile) {
     if (!epoch.equals(openEpoch)) {
       return;
     }
     hasReportedOverdraft = true;
+    String message = String.valueOf(refusal.getMessage());
     LOGGER.warn("{} epoch={} {}", channel.getLogPrefix(), epoch.getNumber(), message);
     // If the same shards run again, the coordinator needs them to reach a checkpoint or the end.
-    boolean stopsEpoch = !stoppedShards.equals(epoch.getPeers().getOwnShards());
+    // Without a log, the next epoch would roll back every shard.
+    boolean stopsEpoch =
+        keepsLog && !fitsSpillFile && !stoppedShards.equals(epoch.getPeers().getOwnShards());
     if (stopsEpoch) {
       stoppedShards = epoch.getPeers().getOwnShards();
       suspendEpoch.run();
@@ -104,6 +112,7 @@ final class OverdraftReporter {
                     .setKind(Failure.Kind.MEMORY_OVERDRAFT)
                     .setMessage(message)
                     .setFitsSpillFile(fitsSpillFile)
+                    .setIsSpillDiskError(refusal.getCause() instanceof IOException)
                     .setBlocksSuperstep(stopsEpoch)));
   }
 }
