@@ -4,4 +4,4 @@
 - **Cause.** One message holds the reports of all of a worker's shards.
 - **Fix.** The transport sends a worker's message above 4 MiB in parts. Of the reports, only one shard's first is still limited to 72 MiB, so the leader holds no more bytes than before the adoption.
 - **Tests.** `resources/adoption_exceeds_message_limit`, `MessagePartsTest`.
-- **Cost and limits.** Two protocol fields, and two more copies of a large message. The job still fails if a larger shard than any of its first ones repeats superstep 0.
+- **Cost and limits.** Two protocol fields, and two more copies of a large message. [A later fix](bug-restart-exceeds-message-limit.md) covers a redo of superstep 0.

@@ -13,7 +13,7 @@
 
 ## Limits
 
-- If remote workers never restart with their data directories, a partition that ends them pauses its job instead of failing it. The reason names it, and the wait doubles with each exit.
+- If remote workers never restart with their data directories, a partition that ends them [fails its job only after seven exits](bug-unknown-exits-never-fail.md).
 - A userspace OOM daemon sends an ordinary SIGKILL, so its kills only pause the job.
 - A SIGSEGV from another process looks like a native crash, and a kill beside an unrelated OOM kill on the same host looks like an OOM kill. A failure takes five of those.
 

@@ -118,7 +118,13 @@ public final class MasterMain {
   private static JarClassLoader openJar(LoadRequest load) throws IOException {
     String directory =
         System.getProperty(JAR_DIRECTORY_PROPERTY, System.getProperty("java.io.tmpdir"));
-    return new JarClassLoader(load.getJar().newInput(), Path.of(directory));
+    return new JarClassLoader(
+        load.getJar().newInput(),
+        Path.of(directory),
+        damage -> {
+          System.err.println("the master process exits: " + damage.getMessage());
+          Runtime.getRuntime().halt(1);
+        });
   }
 
   private void startCall(String activity, int limitSeconds) {

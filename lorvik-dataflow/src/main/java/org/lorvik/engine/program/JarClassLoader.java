@@ -16,8 +16,8 @@ import java.util.Collections;
 import java.util.Enumeration;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 import java.util.jar.JarEntry;
-import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.api.VertexProgram;
@@ -30,15 +30,21 @@ import org.lorvik.engine.job.InterruptibleThreads;
 public final class JarClassLoader extends ClassLoader implements Closeable {
   private static final String API_PREFIX = VertexProgram.class.getPackageName() + ".";
 
-  private final JarFile jar;
+  private final VerifiedJar jar;
   private final InterruptibleThreads threads = new InterruptibleThreads();
   private final MutableCallSite loopCheck =
       new MutableCallSite(MethodHandles.empty(MethodType.methodType(void.class)));
 
   /** Reads the jar from an unlinked copy in {@code jarDirectory}. */
   public JarClassLoader(InputStream content, Path jarDirectory) throws IOException {
+    this(content, jarDirectory, _ -> {});
+  }
+
+  /** {@code onDamage} runs before a read of a damaged copy throws, since the jar may catch that. */
+  public JarClassLoader(InputStream content, Path jarDirectory, Consumer<IOException> onDamage)
+      throws IOException {
     super(ClassLoader.getPlatformClassLoader());
-    jar = LocalJars.openCopy(content, jarDirectory);
+    jar = LocalJars.openCopy(content, jarDirectory, onDamage);
   }
 
   /** Returns the innermost frame of the jar on one thread's stack. */
@@ -84,12 +90,12 @@ public final class JarClassLoader extends ClassLoader implements Closeable {
     if (name.startsWith(API_PREFIX) || name.equals(LoopChecks.class.getName())) {
       return Class.forName(name, false, JarClassLoader.class.getClassLoader());
     }
-    JarEntry entry = jar.getJarEntry(name.replace('.', '/') + ".class");
+    JarEntry entry = jar.findEntry(name.replace('.', '/') + ".class");
     if (entry == null) {
       throw new ClassNotFoundException(name);
     }
     byte[] bytes;
-    try (InputStream input = new VerifiedEntryStream(jar, entry)) {
+    try (InputStream input = jar.openEntry(entry)) {
       bytes = LoopChecks.insertChecks(input.readAllBytes());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -101,9 +107,9 @@ public final class JarClassLoader extends ClassLoader implements Closeable {
 
   @Override
   public @Nullable InputStream getResourceAsStream(String name) {
-    JarEntry entry = jar.getJarEntry(name);
+    JarEntry entry = jar.findEntry(name);
     try {
-      return entry == null ? super.getResourceAsStream(name) : new VerifiedEntryStream(jar, entry);
+      return entry == null ? super.getResourceAsStream(name) : jar.openEntry(entry);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -111,7 +117,7 @@ public final class JarClassLoader extends ClassLoader implements Closeable {
 
   @Override
   protected @Nullable URL findResource(String name) {
-    JarEntry entry = jar.getJarEntry(name);
+    JarEntry entry = jar.findEntry(name);
     return entry == null ? null : new JarEntryHandler(jar).createUrl(entry.getName());
   }
 

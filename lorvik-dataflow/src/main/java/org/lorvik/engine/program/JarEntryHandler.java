@@ -12,13 +12,12 @@ import java.net.URLDecoder;
 import java.net.URLStreamHandler;
 import java.nio.charset.StandardCharsets;
 import java.util.jar.JarEntry;
-import java.util.jar.JarFile;
 
 /** Gives URLs to the entries of a jar without a path. A relative URL inherits this handler. */
 final class JarEntryHandler extends URLStreamHandler {
-  private final JarFile jar;
+  private final VerifiedJar jar;
 
-  JarEntryHandler(JarFile jar) {
+  JarEntryHandler(VerifiedJar jar) {
     this.jar = jar;
   }
 
@@ -34,7 +33,7 @@ final class JarEntryHandler extends URLStreamHandler {
   protected URLConnection openConnection(URL entryUrl) throws IOException {
     // URLDecoder would decode "+" as a space.
     String name = URLDecoder.decode(entryUrl.getPath().replace("+", "%2B"), StandardCharsets.UTF_8);
-    JarEntry entry = jar.getJarEntry(name.replaceFirst("^/", ""));
+    JarEntry entry = jar.findEntry(name.replaceFirst("^/", ""));
     if (entry == null) {
       throw new FileNotFoundException("the jar has no entry " + name);
     }
@@ -44,7 +43,7 @@ final class JarEntryHandler extends URLStreamHandler {
 
       @Override
       public InputStream getInputStream() throws IOException {
-        return new VerifiedEntryStream(jar, entry);
+        return jar.openEntry(entry);
       }
     };
   }

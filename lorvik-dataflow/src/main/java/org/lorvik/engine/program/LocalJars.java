@@ -1,17 +1,12 @@
 package org.lorvik.engine.program;
 
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Iterator;
-import java.util.jar.JarFile;
-import java.util.zip.ZipEntry;
+import java.util.function.Consumer;
 import java.util.zip.ZipException;
-import java.util.zip.ZipFile;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.storage.BlockingCall;
 import org.lorvik.storage.BlockingCall.Operation;
@@ -50,7 +45,8 @@ public final class LocalJars {
   }
 
   /** Copies and verifies a jar. Its file is unlinked at once, and freed when the jar is closed. */
-  static JarFile openCopy(InputStream content, Path directory) throws IOException {
+  static VerifiedJar openCopy(InputStream content, Path directory, Consumer<IOException> onDamage)
+      throws IOException {
     Path path = createTemporaryFile(directory);
     try {
       long byteCount = 0;
@@ -65,9 +61,7 @@ public final class LocalJars {
         }
       }
       try (var _ = BlockingCall.startCall(Operation.READ, getLocation(directory), byteCount)) {
-        verifyEntries(path);
-        return new JarFile(
-            path.toFile(), /* verify= */ false, ZipFile.OPEN_READ, Runtime.version());
+        return new VerifiedJar(path, onDamage);
       }
     } catch (ZipException exception) {
       throw new JobFailedException("the jar is damaged: " + exception.getMessage(), exception);
@@ -84,19 +78,6 @@ public final class LocalJars {
     } catch (IOException exception) {
       // Unwrapped, it would be reported as a missing or forbidden file of the job.
       throw new CopyException(directory, exception);
-    }
-  }
-
-  private static void verifyEntries(Path path) throws IOException {
-    try (ZipFile file = new ZipFile(path.toFile())) {
-      for (Iterator<? extends ZipEntry> entries = file.stream().iterator(); entries.hasNext(); ) {
-        ZipEntry entry = entries.next();
-        try (var input = new VerifiedEntryStream(file, entry)) {
-          input.transferTo(OutputStream.nullOutputStream());
-        } catch (EOFException _) {
-          throw new ZipException("entry " + entry.getName() + " is truncated");
-        }
-      }
     }
   }
 }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.lorvik.api.Parameters;
 import org.lorvik.api.Schema;
 import org.lorvik.api.VertexProgram;
@@ -42,17 +43,18 @@ public final class ProgramClass {
 
   /** Loads the class in a process that has no data directory. */
   public static ProgramClass load(ProgramSpec spec, Storage storage) throws IOException {
-    return load(spec, storage, Path.of(System.getProperty("java.io.tmpdir")));
+    return load(spec, storage, Path.of(System.getProperty("java.io.tmpdir")), _ -> {});
   }
 
   /** Loads the class from the job's jar, or from the engine's class path if it has none. */
-  public static ProgramClass load(ProgramSpec spec, Storage storage, Path jarDirectory)
+  public static ProgramClass load(
+      ProgramSpec spec, Storage storage, Path jarDirectory, Consumer<IOException> onDamage)
       throws IOException {
     if (spec.getJarLocation().isEmpty()) {
       return load(spec, ProgramClass.class.getClassLoader());
     }
     try (InputStream jar = storage.openStream(spec.getJarLocation(), 0)) {
-      return load(spec, new JarClassLoader(jar, jarDirectory));
+      return load(spec, new JarClassLoader(jar, jarDirectory, onDamage));
     } catch (LocalJars.CopyException exception) {
       throw Failures.reclassifyFailure(
           Failures.classifyFailure(exception).toBuilder().setIsJarCopy(true).build(),

@@ -17,7 +17,11 @@ import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Scanner;
 import java.util.concurrent.CancellationException;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
@@ -50,23 +54,74 @@ final class JarClassLoaderTest {
   @Test
   void detectsLaterDamageOfTheCopy(@TempDir Path directory) throws IOException {
     byte[] content = createJar(Map.of("resource", "marker"), Deflater.NO_COMPRESSION);
-    try (var damaged = new JarClassLoader(new ByteArrayInputStream(content), directory);
-        var descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
-      for (Path descriptor : descriptors) {
-        try {
-          if (Files.readSymbolicLink(descriptor).startsWith(directory.toRealPath())) {
-            String text = new String(content, ISO_8859_1).replace("marker", "marked");
-            Files.writeString(descriptor, text, ISO_8859_1);
-          }
-        } catch (NoSuchFileException _) {
-          // Another thread has closed the descriptor.
-        }
-      }
+    try (var damaged = new JarClassLoader(new ByteArrayInputStream(content), directory)) {
+      overwriteCopy(directory, new String(content, ISO_8859_1).replace("marker", "marked"));
 
       assertThatThrownBy(
               () -> requireNonNull(damaged.getResourceAsStream("resource")).readNBytes(6))
           .hasMessageContaining("entry resource has a wrong CRC");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20_000})
+  void reportsDamageBeforeTheEntrysEnd(int offset, @TempDir Path directory) throws IOException {
+    String text = " ".repeat(offset) + "marker" + " ".repeat(50_000);
+    byte[] content = createJar(Map.of("resource", text), Deflater.NO_COMPRESSION);
+    List<IOException> reports = new ArrayList<>();
+    try (var damaged =
+            new JarClassLoader(new ByteArrayInputStream(content), directory, reports::add);
+        var scanner =
+            new Scanner(requireNonNull(damaged.getResourceAsStream("resource")), ISO_8859_1)) {
+      overwriteCopy(directory, new String(content, ISO_8859_1).replace("marker", "marked"));
+
+      assertThatThrownBy(scanner::next).hasMessageContaining("entry resource has a wrong CRC");
+      assertThat(reports).hasSize(1);
+    }
+  }
+
+  @Test
+  void readsEntriesAroundMultiplesOfBlockSize() throws IOException {
+    Random random = new Random(1);
+    for (int index = 1; index < 12; index++) {
+      byte[] expected = new byte[index / 3 * VerifiedJar.BLOCK_BYTES + index % 3 - 1];
+      random.nextBytes(expected);
+      byte[] content =
+          createJar(
+              Map.of(
+                  "META-INF/MANIFEST.MF",
+                  "Multi-Release: true\n",
+                  "name",
+                  "base",
+                  "META-INF/versions/17/name",
+                  new String(expected, ISO_8859_1)),
+              Deflater.BEST_SPEED);
+      try (var resources = createLoader(content);
+          var input = requireNonNull(resources.getResourceAsStream("name"))) {
+        var actual = new ByteArrayOutputStream();
+        for (int value = input.read(); value >= 0; value = input.read()) {
+          actual.write(value);
+          actual.write(input.readNBytes(random.nextInt(10_000)));
+          assertThat(input.available()).isEqualTo(expected.length - actual.size());
+        }
+        assertThat(actual.toByteArray()).isEqualTo(expected);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readAfterCloseReportsNoDamage(boolean closesJar, @TempDir Path directory)
+      throws IOException {
+    byte[] content = createJar(Map.of("name", "value"), Deflater.BEST_SPEED);
+    List<IOException> reports = new ArrayList<>();
+    var resources = new JarClassLoader(new ByteArrayInputStream(content), directory, reports::add);
+    var input = requireNonNull(resources.getResourceAsStream("name"));
+    (closesJar ? resources : input).close();
+
+    assertThatThrownBy(input::read).isInstanceOf(IOException.class);
+    assertThat(reports).isEmpty();
+    resources.close();
   }
 
   @Test
@@ -164,6 +219,20 @@ final class JarClassLoaderTest {
 
     try (var _ = new JarClassLoader(content, directory)) {
       assertThat(directory).isEmptyDirectory();
+    }
+  }
+
+  private static void overwriteCopy(Path directory, String text) throws IOException {
+    try (var descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+      for (Path descriptor : descriptors) {
+        try {
+          if (Files.readSymbolicLink(descriptor).startsWith(directory.toRealPath())) {
+            Files.writeString(descriptor, text, ISO_8859_1);
+          }
+        } catch (NoSuchFileException _) {
+          // Another thread has closed the descriptor.
+        }
+      }
     }
   }
 

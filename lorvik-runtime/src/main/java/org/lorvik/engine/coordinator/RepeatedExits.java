@@ -13,8 +13,8 @@ import org.lorvik.engine.proto.JobState;
  * Delays the partitions or tasks whose workers keep exiting, and fails the job if they cause that.
  *
  * <p>An exit is attributed to the work if it follows its start promptly, however long that start
- * was delayed. It counts towards a failure only once its cause is known to be internal. See
- * journal/bug-prompt-kills-fail-job.md.
+ * was delayed. An external exit never counts towards a failure, and an unknown cause needs more
+ * evidence. See journal/bug-prompt-kills-fail-job.md.
  */
 final class RepeatedExits {
   /**
@@ -27,15 +27,16 @@ final class RepeatedExits {
   record Work(int index, int superstep, long progressMillis, boolean hasReported) {}
 
   private static final int MAX_ATTRIBUTED_EXIT_COUNT = 5;
+  // Includes unknown causes. The last two exits each follow a long backoff, and are still prompt.
+  private static final int MAX_SUSPECTED_EXIT_COUNT = 7;
   private static final int MAX_UNDELAYED_EXIT_COUNT = 2;
   private static final long BACKOFF_MILLIS = 3000;
   // A backoff of at least this length lets other jobs run.
   private static final long BLOCKING_BACKOFF_MILLIS = 30_000;
   // An exit is prompt within BACKOFF_MILLIS, or within this fraction of the preceding backoff.
   private static final int PROMPT_EXIT_DIVISOR = 4;
-  // The backoff if only unknown causes keep the job from failing. Each further exit doubles it.
+  // The backoff if only unknown causes keep the job from failing. The next exit doubles it.
   private static final long UNKNOWN_CAUSE_BACKOFF_MILLIS = 60_000;
-  private static final int MAX_DOUBLING_COUNT = 10;
   // No other job starts for this long then, since a restarted worker's report may fail this one.
   private static final long REPORT_TIMEOUT_MILLIS = 30_000;
 
@@ -51,7 +52,8 @@ final class RepeatedExits {
     }
 
     boolean isCausedByWork() {
-      return countExits(WorkerExit.Cause.INTERNAL) >= MAX_ATTRIBUTED_EXIT_COUNT;
+      return countExits(WorkerExit.Cause.INTERNAL) >= MAX_ATTRIBUTED_EXIT_COUNT
+          || countSuspectedExits() >= MAX_SUSPECTED_EXIT_COUNT;
     }
 
     /** Returns the number of attributed exits that are or may be internal. */
@@ -63,9 +65,7 @@ final class RepeatedExits {
       long excessCount = countSuspectedExits() - MAX_ATTRIBUTED_EXIT_COUNT;
       return Math.max(
           getBaseBackoffMillis(),
-          excessCount < 0
-              ? 0
-              : UNKNOWN_CAUSE_BACKOFF_MILLIS << Math.min(excessCount, MAX_DOUBLING_COUNT));
+          excessCount < 0 ? 0 : UNKNOWN_CAUSE_BACKOFF_MILLIS << Math.min(excessCount, 1));
     }
 
     long getBaseBackoffMillis() {

@@ -14,8 +14,10 @@ public final class MessageLimit {
    * Returns whether a worker may send {@code message}. Its reports may exceed the limit, and are
    * then sent in parts, because it may have adopted partitions. The first superstep reports on
    * every partition, so the leader has already held as many bytes.
+   *
+   * @param redoesFirstSuperstep whether the leader has had all reports of superstep 0 before
    */
-  public static boolean allowsMessage(WorkerMessage message) {
+  public static boolean allowsMessage(WorkerMessage message, boolean redoesFirstSuperstep) {
     if (message.getSerializedSize() <= MAX_BYTES) {
       return true;
     }
@@ -23,7 +25,10 @@ public final class MessageLimit {
     return progress.getReportsCount() > 0
         && progress.getReportsList().stream()
             .allMatch(
-                report -> report.getSuperstep() > 0 || report.getSerializedSize() <= MAX_BYTES);
+                report ->
+                    redoesFirstSuperstep
+                        || report.getSuperstep() > 0
+                        || report.getSerializedSize() <= MAX_BYTES);
   }
 
   /** Returns the reason of the job that fails because {@code sender} cannot send a message. */

@@ -24,6 +24,7 @@ final class JobChannel {
   private final Map<Scheduler.ExecutorKind, Integer> pendingWorkCounts =
       new EnumMap<>(Scheduler.ExecutorKind.class);
   private @Nullable Runnable onIdle;
+  private boolean redoesFirstSuperstep;
 
   JobChannel(
       long jobNumber,
@@ -91,10 +92,15 @@ final class JobChannel {
     return true;
   }
 
+  /** Exempts the reports of superstep 0 from {@link MessageLimit}. */
+  void markFirstSuperstepRedo() {
+    redoesFirstSuperstep = true;
+  }
+
   void sendMessage(WorkerMessage.Builder message) {
     if (!isClosed) {
       WorkerMessage built = message.setJobNumber(jobNumber).build();
-      if (!MessageLimit.allowsMessage(built)) {
+      if (!MessageLimit.allowsMessage(built, redoesFirstSuperstep)) {
         built =
             WorkerMessage.newBuilder()
                 .setJobNumber(jobNumber)

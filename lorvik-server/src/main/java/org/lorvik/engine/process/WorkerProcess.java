@@ -193,7 +193,8 @@ public final class WorkerProcess implements AutoCloseable {
                 bufferPool,
                 computeThreads,
                 new IdleCollector(network::getHeartbeatTimeoutMillis)::collectGarbage,
-                (spec, jobStorage) -> ProgramClass.load(spec, jobStorage, directory)));
+                (spec, jobStorage) ->
+                    ProgramClass.load(spec, jobStorage, directory, EventThread::haltProcess)));
     eventThread.execute(worker::start);
     leaveRequest = () -> eventThread.execute(() -> worker.leaveCluster(drainLatch::countDown));
     List<InetSocketAddress> coordinators =

@@ -10,6 +10,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Worker exits fail a job only if it causes them, also with supersteps of minutes. */
@@ -103,18 +104,28 @@ class RepeatedExitsTest {
   }
 
   @Test
-  void exitsOfUnknownCauseDoubleTheBackoff() {
+  void exitsOfUnknownCauseDoubleTheBackoffAndThenFailJob() {
     List<Long> exitTimes = new ArrayList<>();
     Cluster result =
         runWithFaults(
             7,
             0,
             (cluster, owner) -> {
+              cluster.jobs.getFirst().killsWorkers = true;
               exitTimes.add(cluster.queue.getTime());
               replaceWorker(cluster, owner);
             });
-    assertThat(result.eventCounts).containsKeys("PAUSED after repeated exits", "COMPLETED");
+    assertThat(result.eventCounts)
+        .containsKeys("PAUSED after repeated exits", "FAILED after repeated exits");
     assertThat(exitTimes.get(6) - exitTimes.get(5)).isGreaterThan(120 * SECOND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 0", "10, 40"})
+  void fewerOrLateExitsOfUnknownCauseFailNoJob(int exitCount, long delaySeconds) {
+    Cluster result =
+        runWithFaults(exitCount, delaySeconds * SECOND, RepeatedExitsTest::replaceWorker);
+    assertThat(result.eventCounts).containsEntry(FAULT, exitCount).containsKey("COMPLETED");
   }
 
   @Test
