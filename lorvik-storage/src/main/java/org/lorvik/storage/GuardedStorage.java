@@ -41,12 +41,17 @@ public final class GuardedStorage implements ReplicatedStorage {
 
   @Override
   public List<FileStatus> listDirectory(String location) throws IOException {
-    return callRead(location, () -> storage.listDirectory(location), List::isEmpty);
+    return callRead(location, () -> storage.listDirectory(location), GuardedStorage::hasNoFiles);
   }
 
   @Override
   public List<FileStatus> listByPrefix(String location, String namePrefix) throws IOException {
-    return callRead(location, () -> storage.listByPrefix(location, namePrefix), List::isEmpty);
+    return callRead(
+        location, () -> storage.listByPrefix(location, namePrefix), GuardedStorage::hasNoFiles);
+  }
+
+  private static boolean hasNoFiles(List<FileStatus> children) {
+    return children.stream().allMatch(FileStatus::isUnresolvedLink);
   }
 
   @Override
@@ -155,6 +160,11 @@ public final class GuardedStorage implements ReplicatedStorage {
   @Override
   public Optional<String> findChecksum(String location) throws IOException {
     return storage.findChecksum(location);
+  }
+
+  @Override
+  public boolean isOpenForWriting(String location) throws IOException {
+    return storage.isOpenForWriting(location);
   }
 
   @Override

@@ -32,6 +32,7 @@ final class EpochDriver {
   private final Membership membership;
   private final JobMemory memory;
   private final ShardRevocations revocations;
+  private final SpillDiskErrors spillDiskErrors;
   private final EpochFactory factory;
   private final RecordSequence records;
   private MoveScheduler moves;
@@ -67,6 +68,7 @@ final class EpochDriver {
     this.accessFailures = new AccessFailures(job, context, membership);
     this.exits = new ShardExits(job, context, membership);
     this.revocations = new ShardRevocations(job, memory);
+    this.spillDiskErrors = new SpillDiskErrors(context, memory);
     this.factory =
         new EpochFactory(
             job, context, cluster, membership, messages, memory, hostSpeeds, revocations);
@@ -149,6 +151,7 @@ final class EpochDriver {
       moves.confirmPreload(message.getPreloaded());
       return;
     }
+    spillDiskErrors.observeFailure(worker, message.getFailure());
     EpochBarrier current = barrier;
     if (current == null || message.getEpoch() != job.getData().getEpoch()) {
       return;
@@ -242,6 +245,10 @@ final class EpochDriver {
    * Takes from {@code worker} what it adopted or preloaded, or all if its overdraft is exhausted.
    */
   private void handleMemoryShortage(EpochBarrier current, WorkerInfo worker, Failure failure) {
+    boolean fitsSpillFile = failure.getFitsSpillFile();
+    if (fitsSpillFile && memory.getFlags().getNeedsSpillFiles()) {
+      return;
+    }
     // If a recovery, a move, a paused job or an absent worker took the memory, another placement
     // may fit.
     boolean hadAllMemory =
@@ -249,18 +256,16 @@ final class EpochDriver {
             && !moves.hasPreloads()
             && !memory.getFlags().getWasCapacityReduced()
             && !memory.isCapacityReduced();
-    boolean suspectsReplay = current.isReplayingAhead() && !failure.getFitsSpillFile();
+    boolean suspectsReplay = current.isReplayingAhead() && !fitsSpillFile;
     if (suspectsReplay) {
       memory.updateFlags(flags -> flags.setIsReplayLimited(true));
     }
-    if (failure.getKind() == Failure.Kind.MEMORY_LIMIT
-        && failure.getRefusedBytes() > cluster.getPeakWorkerBytes()) {
+    if (failure.getKind() == Failure.Kind.MEMORY_LIMIT && memory.exceedsLargestWorker(failure)) {
       job.failJob(failure.getMessage());
     } else if (suspectsReplay && failure.getKind() == Failure.Kind.MEMORY_OVERDRAFT) {
       barrier = null;
-    } else if (memory.getFlags().getNeedsSpillFiles() && failure.getFitsSpillFile()) {
-      barrier = failure.getBlocksSuperstep() ? null : barrier;
-    } else if (current.isRecovering() && revocations.revokeRecoveringShards(worker)) {
+    } else if (current.isRecovering()
+        && revocations.revokeRecoveringShards(worker, fitsSpillFile)) {
       barrier = null;
     } else if (failure.getKind() == Failure.Kind.MEMORY_OVERDRAFT
         && speculativeLoads.disableLoads(worker.getIncarnation())) {
@@ -270,9 +275,10 @@ final class EpochDriver {
         && current.abandonPeerCheckpoints()) {
       // The next epoch drops the uncommitted copies.
       barrier = null;
-    } else if (hadAllMemory && failure.getFitsSpillFile()) {
-      memory.updateFlags(flags -> flags.setNeedsSpillFiles(true));
-      barrier = failure.getBlocksSuperstep() ? null : barrier;
+    } else if (fitsSpillFile
+        && (hadAllMemory
+            || !(revocations.hasAdoptedShard(worker) || moves.isGainingPartitions(worker)))) {
+      revocations.acceptSpillFiles();
     } else if (membership.getIoStalls().hasStallOfEndedJob(worker)) {
       // It rejoins with all its memory once the call returns.
       membership.quarantineWorker(
@@ -282,14 +288,14 @@ final class EpochDriver {
       job.failJob(failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT) {
       // A refused allocation leaves the worker's shards unusable. It rejoins without them.
-      memory.lowerMemoryLimit(worker, /* revokedBytes= */ Long.MAX_VALUE);
+      memory.lowerMemoryLimit(worker, /* revokedBytes= */ Long.MAX_VALUE, /* isSoft= */ false);
       membership.evictWorker(worker.getIncarnation(), failure.getMessage(), /* hasExited= */ false);
     } else if (moves.isGainingPartitions(worker)) {
       // The next epoch drops the preloads that exceed the limit.
-      memory.lowerMemoryLimit(worker, /* revokedBytes= */ 0);
+      memory.lowerMemoryLimit(worker, /* revokedBytes= */ 0, fitsSpillFile);
       barrier = null;
     } else {
-      revocations.revokeAfterCheckpoint(worker);
+      revocations.revokeAfterCheckpoint(worker, fitsSpillFile);
       if (failure.getBlocksSuperstep()) {
         barrier = null;
       }
@@ -344,13 +350,18 @@ final class EpochDriver {
             || (hasLostShard
                 && job.getRun().getRecoveryStrategy() == RecoveryStrategy.GLOBAL_ROLLBACK);
     ShardPlanner.Plan plan = factory.createPlanner().planRecovery(restoresAll);
+    if (plan.shards().isEmpty() && memory.hasSoftLimits()) {
+      revocations.acceptSpillFiles();
+      plan = factory.createPlanner().planRecovery(restoresAll);
+    }
     if (plan.shards().isEmpty()) {
       if (shards.isEmpty()
           && !membership.getUsableWorkers().isEmpty()
           && (memory.exceedsPeakCapacity() || !memory.isCapacityReduced())) {
         job.failJob(plan.failureReason());
       } else {
-        memory.pauseForMemory(plan.failureReason());
+        memory.pauseForMemory(spillDiskErrors.appendError(plan.failureReason()));
+        spillDiskErrors.scheduleRetry(job);
       }
       return;
     }
