@@ -59,8 +59,14 @@ class NestedLocationsTest {
   void refusesClaimBelowClaimWithoutCreatingDirectory(@TempDir Path directory) throws IOException {
     Storage storage = new RoutingStorage();
     assertThat(acquireClaim(storage, "file:" + directory)).isEmpty();
-    Files.createSymbolicLink(directory.resolve("link"), directory.resolve("missing"));
-    assertThat(acquireClaim(storage, "file:" + directory + "/a/b").orElseThrow())
+    InvocationHandler forbidFullListing =
+        (_, method, arguments) -> {
+          if (method.getName().equals("listDirectory")) {
+            assertThat(arguments[0]).isNotEqualTo("file:" + directory);
+          }
+          return method.invoke(storage, arguments);
+        };
+    assertThat(acquireClaim(createProxy(forbidFullListing), "file:" + directory + "/a/b").orElseThrow())
         .contains("is inside another job's output");
     assertThat(directory.resolve("a")).doesNotExist();
   }

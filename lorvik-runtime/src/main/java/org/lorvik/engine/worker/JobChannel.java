@@ -26,6 +26,7 @@ final class JobChannel {
       new EnumMap<>(Scheduler.ExecutorKind.class);
   private @Nullable Runnable onIdle;
   private volatile boolean hasReportedMemoryShortage;
+  private boolean redoesFirstSuperstep;
 
   JobChannel(
       long jobNumber,
@@ -101,10 +102,15 @@ final class JobChannel {
     return hasReportedMemoryShortage;
   }
 
+  /** Exempts the reports of superstep 0 from {@link MessageLimit}. */
+  void markFirstSuperstepRedo() {
+    redoesFirstSuperstep = true;
+  }
+
   void sendMessage(WorkerMessage.Builder message) {
     if (!isClosed) {
       WorkerMessage built = message.setJobNumber(jobNumber).build();
-      if (!MessageLimit.allowsMessage(built)) {
+      if (!MessageLimit.allowsMessage(built, redoesFirstSuperstep)) {
         built =
             WorkerMessage.newBuilder()
                 .setJobNumber(jobNumber)
