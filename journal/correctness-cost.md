@@ -42,4 +42,16 @@ The same jobs and hardware. The host was busy in the first two pairs of runs, so
 | One zstd file with 30 million edges | 13.7, 12.4, 7.9 | 13.8, 9.9, 8.3 |
 | A crash's stall, reload and redo, in ms | 412, 339, 282 | 486, 350, 329 |
 
-Not measured: a join without the warm-up, Parquet input, and outputs on S3 or HDFS, where the check downloads each file.
+## With checksums of spilled buffers and timeouts of checkpoint reads
+
+The same jobs and hardware, on a busy host. The ratio of the medians is 1.03 in wall time, and 1.06 in CPU time, which is above the range of 594b93c. All outputs had the same bytes.
+
+| Job | 594b93c | d286573 |
+|---|---|---|
+| `pagerank`, in seconds | 11.7, 16.6, 13.7 | 11.1, 15.1, 14.3 |
+| `cdlp` | 9.5, 11.3, 11.4 | 9.2, 13.4, 12.6 |
+| `sssp` | 7.5, 9.1, 9.3 | 7.4, 10.3, 10.2 |
+| `pagerank` on URLs | 7.0, 9.4, 10.4 | 7.1, 10.0, 9.4 |
+| A crash's stall, reload and redo, in ms | 122, 427, 492 | 775, 464, 348 |
+
+Not measured: a job that spills, a join without the warm-up, Parquet input, and outputs on S3 or HDFS, where the check downloads each file.

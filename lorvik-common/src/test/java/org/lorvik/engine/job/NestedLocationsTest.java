@@ -66,7 +66,9 @@ class NestedLocationsTest {
           }
           return method.invoke(storage, arguments);
         };
-    assertThat(acquireClaim(createProxy(forbidFullListing), "file:" + directory + "/a/b").orElseThrow())
+    assertThat(
+            acquireClaim(createProxy(forbidFullListing), "file:" + directory + "/a/b")
+                .orElseThrow())
         .contains("is inside another job's output");
     assertThat(directory.resolve("a")).doesNotExist();
   }

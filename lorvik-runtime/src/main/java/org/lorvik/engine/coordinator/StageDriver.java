@@ -375,6 +375,7 @@ final class StageDriver {
       restartStages(StageResults.getRestartStage(getStage()), failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT && memory.isHeldByOtherJobs()) {
       waitingTasks.addLastTask(taskIndex);
+      hasNewWork = true;
       memory.pauseForMemory(failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT
         && !memory.exceedsLargestWorker(failure)
