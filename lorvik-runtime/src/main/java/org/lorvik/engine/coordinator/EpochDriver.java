@@ -291,7 +291,7 @@ final class EpochDriver {
       membership.quarantineWorker(
           worker.getIncarnation(),
           "an ended job keeps its memory in a blocked call: " + failure.getMessage());
-    } else if (hadAllMemory) {
+    } else if (hadAllMemory && !spillDiskErrors.hasError(worker)) {
       job.failJob(failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT) {
       // A refused allocation leaves the worker's shards unusable. It rejoins without them.

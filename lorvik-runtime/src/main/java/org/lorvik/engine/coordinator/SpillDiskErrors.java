@@ -28,6 +28,10 @@ final class SpillDiskErrors {
     }
   }
 
+  boolean hasError(WorkerInfo worker) {
+    return errorsByWorkerId.containsKey(worker.getId());
+  }
+
   /** Returns {@code reason} with one worker's disk error, if there is any. */
   String appendError(String reason) {
     Map.Entry<String, String> error = errorsByWorkerId.firstEntry();
