@@ -150,6 +150,15 @@ class CapacityTest {
   }
 
   @Test
+  void spillDiskErrorInFirstPlacementFailsNoJob() {
+    Cluster result =
+        runScript(
+            createScenario(2, JOB),
+            cluster -> runAtSuperstep(cluster, 4, () -> reportSpillDiskError(cluster)));
+    assertThat(result.eventCounts).containsKey("COMPLETED");
+  }
+
+  @Test
   void recoveryResumesAfterTransientSpillDiskError() {
     Cluster result =
         runDuringRecovery(
