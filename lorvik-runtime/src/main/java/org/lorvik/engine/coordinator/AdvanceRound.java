@@ -23,6 +23,8 @@ final class AdvanceRound {
   // A lost frame or a slow round should not cost a joiner its preload.
   private static final int MAX_ATTEMPT_COUNT = 2;
   private static final int MAX_TIMEOUT_FACTOR = 64;
+  // A handover stalls the job, and the checkpoint replaces an incomplete one.
+  private static final long MAX_HANDOVER_MILLIS = 60_000;
 
   private sealed interface Phase {}
 
@@ -123,6 +125,8 @@ final class AdvanceRound {
       startRound(
           messages.createConfiguration(shards).setHandoverSuperstep(superstep),
           Stream.concat(job.getData().getShardsList().stream(), shards.stream()).toList());
+      deadlineMillis =
+          Math.min(deadlineMillis, (double) (context.getNowMillis() + MAX_HANDOVER_MILLIS));
     }
     return isRunning();
   }

@@ -458,14 +458,14 @@ final class EpochDriver {
   private void handleUnreachablePeer(
       EpochBarrier current, WorkerInfo reporter, WorkerMessage report) {
     long peer = report.getPeerUnreachable();
-    boolean isFirstReport =
+    boolean needsRedelivery =
         peerFaults.addReport(
             reporter.getIncarnation(),
             peer,
             job.getData().getEpoch(),
             records.getCount(),
             report.getIsLinkTimeout());
-    if (isFirstReport) {
+    if (needsRedelivery) {
       context.scheduleCallback(
           peerFaults.getRedeliveryDelayMillis(),
           () -> {

@@ -38,9 +38,12 @@ final class PeerFaults {
   private final Map<Link, FailedEpochs> failedEpochs = new LinkedHashMap<>();
   private int recordCount;
   private long lastEpoch;
+  private long lastPersistentEpoch;
   private long delayMillis = MIN_DELAY_MILLIS;
 
-  /** Records a failed link, and returns whether it is the first in {@code epoch}. */
+  /**
+   * Records a failed link. Returns true for the first, and the first persistent one, in an epoch.
+   */
   boolean addReport(long reporter, long peer, long epoch, int newRecordCount, boolean isTimeout) {
     if (newRecordCount != recordCount) {
       recordCount = newRecordCount;
@@ -56,6 +59,10 @@ final class PeerFaults {
     }
     boolean isFirstReport = epoch != lastEpoch;
     lastEpoch = epoch;
+    if (epochs.isPersistent(epoch) && lastPersistentEpoch != epoch) {
+      lastPersistentEpoch = epoch;
+      return true;
+    }
     return isFirstReport;
   }
 

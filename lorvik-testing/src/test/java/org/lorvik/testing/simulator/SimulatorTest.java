@@ -53,7 +53,8 @@ class SimulatorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 109, 840, 7037, 9538, 28490, 1035607, 8015302})
+  @ValueSource(
+      longs = {1, 2, 3, 4, 5, 109, 840, 7037, 9538, 28490, 1035607, 3007629, 3019997, 8015302})
   void seedReplaysExactly(long seed) {
     Cluster first = Simulation.runSeed(seed, false);
     Cluster second = Simulation.runSeed(seed, false);
