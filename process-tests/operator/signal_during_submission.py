@@ -36,6 +36,7 @@ def check_promise(workspace):
     cluster.start_cluster("--workers", 1, *SMALL_WORKER)
     violations = []
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, signal.SIG_DFL)  # The command would inherit an ignored signal, as under nohup.
         marker, output = root / f"{number.name}.marker", root / f"{number.name}-output"
         command = workspace.start_process(
             number.name,
