@@ -16,7 +16,7 @@ Models found these by reading the code, or saw them once. The README's known iss
 ## Failed jobs and dead processes
 
 - The count of a partition's exits resets at a leader change. An exit that takes the whole machine never counts.
-- Seven prompt external kills still fail a job if no data directory reports their cause. A loss before superstep 0 completes can exceed the limit of a report.
+- Seven prompt external kills still fail a job with a jar if no data directory reports their cause. A loss before superstep 0 completes can exceed the limit of a report.
 - One job near its spill limit failed after a coordinator restart. Greedy placement may reject unequal partitions that fit.
 - Two jobs that both have partitions are not checked against the heap of a worker that joins later.
 - The leader holds a jar on its heap. The heap for Parquet's lookahead is an estimate. The coordinator's memory grew from 354 to 427 MB over 350 jobs.

@@ -38,6 +38,7 @@ final class InputLister {
   private final TableFormats tables;
   private final List<ListedFile> files = new ArrayList<>();
   private final Set<String> openDirectoryTargets = new HashSet<>();
+  private final List<String> rejectedLeftovers = new ArrayList<>();
   private final Set<String> fileLinks = new HashSet<>();
 
   private InputLister(Storage storage, InputOptions options) {
@@ -61,6 +62,10 @@ final class InputLister {
     List<ListedFile> files =
         mayBeTable ? lister.tables.selectCurrentFiles(lister.files) : lister.files;
     lister.checkFiles(files);
+    if (!lister.rejectedLeftovers.isEmpty()) {
+      Predicate<String> isRejected = RejectedFiles.createKeyTest(storage, files, options);
+      lister.rejectedLeftovers.forEach(leftover -> requireRejection(leftover, isRejected));
+    }
     if (files.isEmpty()) {
       throw new InvalidInputException(
           location
@@ -237,7 +242,12 @@ final class InputLister {
   }
 
   private void refuseUnfinishedWrite(String location) {
-    if (!isRejectedByFilter.test(location)) {
+    requireRejection(location, isRejectedByFilter);
+    rejectedLeftovers.add(location);
+  }
+
+  private static void requireRejection(String location, Predicate<String> isRejected) {
+    if (!isRejected.test(location)) {
       throw new InvalidInputException(
           "the input is incomplete: %s belongs to a writer that has not finished; run the job after the writer, or delete that leftover if the input is complete"
               .formatted(location));

@@ -116,6 +116,7 @@ final class ParquetTable {
   boolean guessesIdColumnInsteadOf(String indexName) {
     return columns.listIdColumns().stream().map(names::get).noneMatch(indexName::equals)
         && (ColumnNames.parseNames(List.of(indexName)).stream().anyMatch(this::outranksIdColumn)
+            || hasUnequalQualifiers()
             || (!Columns.hasKnownNames(names, file.options)
                 && (isSelectedByPosition(columns.source(), "source_column")
                     || isSelectedByPosition(columns.target(), "target_column"))));
@@ -124,11 +125,21 @@ final class ParquetTable {
   /** Returns true for a {@code name} such as source, if a name such as source_type has its role. */
   private boolean outranksIdColumn(ColumnNames.Candidate name) {
     int index = name.isSource() ? columns.source() : columns.target();
-    return name.qualifier().isEmpty()
-        && !file.options.isVertexFile()
+    return !file.options.isVertexFile()
         && !file.options.hasValue(name.isSource() ? "source_column" : "target_column")
         && ColumnNames.parseNames(names).stream()
             .anyMatch(other -> other.index() == index && !other.qualifier().isEmpty());
+  }
+
+  /** Returns true for id columns such as source_type and target. */
+  private boolean hasUnequalQualifiers() {
+    return !file.options.hasIdColumnOption()
+        && ColumnNames.parseNames(names).stream()
+                .filter(name -> columns.listIdColumns().contains(name.index()))
+                .map(ColumnNames.Candidate::qualifier)
+                .distinct()
+                .count()
+            > 1;
   }
 
   private boolean isSelectedByPosition(int index, String option) {

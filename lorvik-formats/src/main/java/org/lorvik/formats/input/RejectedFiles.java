@@ -3,6 +3,7 @@ package org.lorvik.formats.input;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +19,8 @@ import org.lorvik.storage.Storage;
 final class RejectedFiles {
   /** An internal option that marks the splits of such a file. */
   static final String OPTION = "is_rejected";
+
+  private static final int MAX_SAMPLED_FILE_COUNT = 32;
 
   private RejectedFiles() {}
 
@@ -38,18 +41,25 @@ final class RejectedFiles {
             .map(ListedFile::location)
             .filter(isRejected)
             .collect(Collectors.toSet());
-    Optional<ListedFile> acceptedFile =
-        files.stream()
-            .filter(file -> file.size() > 0 && !locations.contains(file.location()))
-            .findFirst();
-    if (locations.isEmpty() || acceptedFile.isEmpty()) {
+    if (locations.isEmpty()
+        || files.stream()
+            .allMatch(file -> file.size() == 0 || locations.contains(file.location()))) {
       return Set.of();
     }
-    // An unreadable file is taken to store the same columns as an accepted one.
-    Predicate<String> isRejectedByKey =
-        HivePartitions.createRejectionTest(
-            options, readStoredNames(storage, acceptedFile.get().location(), options));
-    return locations.stream().filter(isRejectedByKey).collect(Collectors.toSet());
+    return locations.stream()
+        .filter(createKeyTest(storage, files, options))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns a rejection test for unreadable files, which ignores the columns that others store. */
+  static Predicate<String> createKeyTest(
+      Storage storage, List<ListedFile> files, InputOptions options) throws IOException {
+    List<String> storedNames = new ArrayList<>();
+    int stride = Math.ceilDiv(files.size(), MAX_SAMPLED_FILE_COUNT);
+    for (int index = files.size() - 1; index >= 0; index -= stride) {
+      storedNames.addAll(readStoredNames(storage, files.get(index).location(), options));
+    }
+    return HivePartitions.createRejectionTest(options, storedNames);
   }
 
   /** Returns whether the split is marked, and no stored column overrides its directory's key. */

@@ -35,8 +35,9 @@ final class RowCondition {
   private static final Pattern NUMERIC_PREFIX = Pattern.compile("[-+.\\p{Sc}]*+\\d");
   // The end of T11-30 is no offset.
   private static final String ZONE =
-      "(?<zone>(?: ?Z| UTC| ?(?<offset>(?:\\+|(?<![T ]\\d\\d)-)\\d\\d(?::?\\d\\d)?)(?:"
-          + " [A-Z]{3,5})?)\\z)?";
+      "(?<zone>(?: ?Z| UTC| GMT| ?(?<offset>(?:\\+|(?<![T ]\\d\\d)-)\\d\\d(?::?\\d\\d)?)"
+          + "| (?<name>[A-Z]{3,5}(?:[-+][\\d:]+)?|[A-Z]\\w+/[\\w/+-]+))"
+          + "(?: [A-Z]{3,5}| [-+]\\d{2,4}|\\[[\\w/+-]+])?\\z)?";
   private static final Pattern TIMESTAMP =
       Pattern.compile(
           "\\d{4}-\\d\\d-\\d\\d[T ](\\d\\d|\\d(?=:|\\z))"
@@ -232,16 +233,19 @@ final class RowCondition {
     String offset = literalOffset.isEmpty() ? "" : findZoneOffset(value);
     if (!offset.isEmpty() && !offset.equals(literalOffset)) {
       throw InvalidValueException.createAmbiguityError(
-          "the filter compares '%s' in column '%s' with a time in the zone %s; write the filter's time in the column's zone"
+          "the filter compares '%s' in column '%s' with a time in the zone %s; write the filter's time in the column's zone, or without a zone"
               .formatted(InputReading.truncateValue(value), columnName, literalOffset));
     }
   }
 
-  /** Returns a timestamp's offset, such as +0200, or "" if it has no zone. */
+  /** Returns a timestamp's offset or zone name, such as +0200, or "" if it has no zone. */
   private static String findZoneOffset(String text) {
     Matcher timestamp = TIMESTAMP.matcher(text);
     if (!timestamp.matches() || timestamp.group("zone") == null) {
       return "";
+    }
+    if (timestamp.group("name") != null) {
+      return timestamp.group("name");
     }
     String offset = Objects.requireNonNullElse(timestamp.group("offset"), "+00").replace(":", "");
     return (offset.length() == "+00".length() ? offset + "00" : offset).replace("-0000", "+0000");

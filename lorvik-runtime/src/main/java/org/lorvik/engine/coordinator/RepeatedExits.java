@@ -51,9 +51,9 @@ final class RepeatedExits {
       return attributedExits.stream().filter(exit -> exit.getCause() == cause).count();
     }
 
-    boolean isCausedByWork() {
+    boolean isCausedByWork(boolean runsUserCode) {
       return countExits(WorkerExit.Cause.INTERNAL) >= MAX_ATTRIBUTED_EXIT_COUNT
-          || countSuspectedExits() >= MAX_SUSPECTED_EXIT_COUNT;
+          || (runsUserCode && countSuspectedExits() >= MAX_SUSPECTED_EXIT_COUNT);
     }
 
     /** Returns the number of attributed exits that are or may be internal. */
@@ -146,7 +146,7 @@ final class RepeatedExits {
     Map.Entry<Integer, Series> delayed = null;
     for (Map.Entry<Integer, Series> entry : seriesByIndex.entrySet()) {
       Series series = entry.getValue();
-      if (series.isCausedByWork()) {
+      if (series.isCausedByWork(runsUserCode)) {
         job.failJob(describeExits(entry, describeWork));
         return false;
       }
@@ -178,7 +178,7 @@ final class RepeatedExits {
   /** Returns whether the job is in a backoff that is long enough to let other jobs run. */
   boolean isBlocked() {
     return blockingSeries != null
-        && !blockingSeries.isCausedByWork()
+        && !blockingSeries.isCausedByWork(runsUserCode)
         && context.getNowMillis() < getStartMillis(blockingSeries);
   }
 

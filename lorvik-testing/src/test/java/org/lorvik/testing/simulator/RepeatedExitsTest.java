@@ -104,19 +104,17 @@ class RepeatedExitsTest {
   }
 
   @Test
-  void exitsOfUnknownCauseDoubleTheBackoffAndThenFailJob() {
+  void exitsOfUnknownCauseDoubleTheBackoff() {
     List<Long> exitTimes = new ArrayList<>();
     Cluster result =
         runWithFaults(
             7,
             0,
             (cluster, owner) -> {
-              cluster.jobs.getFirst().killsWorkers = true;
               exitTimes.add(cluster.queue.getTime());
               replaceWorker(cluster, owner);
             });
-    assertThat(result.eventCounts)
-        .containsKeys("PAUSED after repeated exits", "FAILED after repeated exits");
+    assertThat(result.eventCounts).containsKeys("PAUSED after repeated exits", "COMPLETED");
     assertThat(exitTimes.get(6) - exitTimes.get(5)).isGreaterThan(120 * SECOND);
   }
 

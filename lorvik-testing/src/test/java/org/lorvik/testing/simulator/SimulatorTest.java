@@ -1,6 +1,7 @@
 package org.lorvik.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -61,6 +63,14 @@ class SimulatorTest {
 
     assertThat(second.queue.getHistoryHash()).isEqualTo(first.queue.getHistoryHash());
     assertThat(second.eventCounts).isEqualTo(first.eventCounts);
+  }
+
+  /** An expected failure; see journal/bug-paused-leader-evicts-for-links.md. */
+  @ParameterizedTest
+  @CsvSource({"4008447, cannot exchange frames", "4010670, delivers no large messages"})
+  void pausedLeaderStillEvictsHealthyWorker(long seed, String cause) {
+    assertThatThrownBy(() -> Simulation.runSeed(seed, false))
+        .hasMessageContainingAll("the healthy worker", cause);
   }
 
   @ParameterizedTest
