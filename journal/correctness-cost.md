@@ -54,4 +54,14 @@ The same jobs and hardware, on a busy host. The ratio of the medians is 1.03 in 
 | `pagerank` on URLs | 7.0, 9.4, 10.4 | 7.1, 10.0, 9.4 |
 | A crash's stall, reload and redo, in ms | 122, 427, 492 | 775, 464, 348 |
 
+A later commit on a quiet host took 1.03 times the wall time and 1.04 times the CPU time, both above the range of 594b93c. All outputs had the same bytes.
+
+| Job | 594b93c | 56ae10a |
+|---|---|---|
+| `pagerank`, in seconds | 11.3, 10.4, 11.1 | 11.1, 10.6, 11.1 |
+| `cdlp` | 9.6, 9.4, 9.8 | 10.0, 10.1, 10.0 |
+| `sssp` | 7.6, 7.4, 7.7 | 8.0, 7.8, 7.8 |
+| `pagerank` on URLs | 7.5, 7.1, 7.1 | 7.5, 8.0, 7.4 |
+| A crash's stall, reload and redo, in ms | 442, 410, 396 | 463, 440, 430 |
+
 Not measured: a job that spills, a join without the warm-up, Parquet input, and outputs on S3 or HDFS, where the check downloads each file.
