@@ -3,6 +3,8 @@
 The program sends markers, and counts the wrong ones that it receives. While it blocks in its last partition, one bit
 of each marker in the spill file is flipped. A write to that mapped file has the same effect as a damaged page that is
 read back from disk. The other partitions have sent the markers, or with --unfinished-outbox the blocked one.
+With --waiting-partitions they are in the other partitions' arrays, and with --running-partition in the blocked one's.
+With check_adopted_partitions, the markers are a bytes property, and the program blocks in an adopted partition.
 --control flips no bit.
 """
 
@@ -17,7 +19,7 @@ from fault_cluster import Cluster, SetupError, require_condition, run_script
 MARKER = 0x1234_5678_9ABC_DEF0
 VERTEX_COUNT = 8000
 BLOCK_BYTES = 1 << 20
-SOURCE = """
+MESSAGE_SOURCE = """
 import java.io.File;
 import org.lorvik.api.*;
 public final class Markers implements VertexProgram {
@@ -46,17 +48,74 @@ public final class Markers implements VertexProgram {
   }
 }
 """
+PROPERTY_SOURCE = """
+import java.io.File;
+import java.nio.ByteBuffer;
+import org.lorvik.api.*;
+public final class Markers implements VertexProgram {
+  private final LongProperty errorCount;
+  private final BytesProperty markers;
+  private final ByteBuffer content = ByteBuffer.allocate(20_000);
+  public Markers(Schema schema, Parameters parameters) {
+    errorCount = schema.addLongProperty("error_count");
+    markers = schema.addBytesProperty("markers");
+    schema.addOutputColumn(errorCount);
+    for (int offset = 0; offset < content.limit(); offset += 8) content.putLong(offset, MARKER);
+  }
+  public void computePartition(GraphPartition partition) {
+    File blocked = new File("DIRECTORY/blocked");
+    if (partition.getSuperstep() > 0 && new File("DIRECTORY/block-" + partition.getNumber()).renameTo(blocked)) {
+      while (blocked.exists()) java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);
+    }
+  }
+  public void computeVertex(Vertex vertex) {
+    if (vertex.getSuperstep() == 0) {
+      vertex.setValue(markers, content);
+    } else if (vertex.getSuperstep() == 20) {
+      vertex.setValue(errorCount, vertex.getValue(markers).equals(content) ? 0 : 1);
+      vertex.voteToHalt();
+    }
+  }
+}
+"""
+ARRAY_SOURCE = """
+import java.io.File;
+import org.lorvik.api.*;
+public final class Markers implements VertexProgram {
+  private final LongProperty errorCount;
+  private final PartitionArray<LongArray> markers;
+  public Markers(Schema schema, Parameters parameters) {
+    errorCount = schema.addLongProperty("error_count");
+    markers = schema.addPartitionArray("markers", LongArray.class);
+  }
+  public void computePartition(GraphPartition partition) {
+    if (partition.getSuperstep() > 0) return;
+    boolean isLast = partition.getNumber() == 63;
+    LongArray array = partition.getArray(markers);
+    array.setLength(400_000);
+    for (int index = 0; index < 400_000; index++) array.setLong(index, isLast == DAMAGES_LAST ? MARKER : 0);
+    File blocked = new File("DIRECTORY/blocked");
+    if (isLast && new File("DIRECTORY/block").renameTo(blocked)) {
+      while (blocked.exists()) java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);
+    }
+  }
+  public void computeVertex(Vertex vertex) {
+    if (vertex.getSuperstep() == 2) {
+      vertex.setValue(errorCount, vertex.getPartition().getArray(markers).getLong(vertex.getPosition()) % 2);
+      vertex.voteToHalt();
+    }
+  }
+}
+"""
 
 
-def submit_program(cluster):
+def submit_program(cluster, source, **options):
     path = cluster.directory / "edges.txt"
     path.write_text("".join(f"{index} {(index + 1) % VERTEX_COUNT}\n" for index in range(VERTEX_COUNT)))
-    source = SOURCE.replace("MARKER", f"{MARKER}L").replace("DIRECTORY", str(cluster.directory))
-    program = cluster.upload_program(
-        "Markers", source.replace("DAMAGES_LAST", str("--unfinished-outbox" in sys.argv).lower())
-    )
+    source = source.replace("MARKER", f"{MARKER}L").replace("DIRECTORY", str(cluster.directory))
+    program = cluster.upload_program("Markers", source)
     return cluster.submit_job(
-        "output", run={"input": {"location": f"file:{path}", "partition_count": 64}, "program": program}
+        "output", run={"input": {"location": f"file:{path}", "partition_count": 64}, "program": program, **options}
     )
 
 
@@ -86,17 +145,41 @@ def check_output(cluster, job_id):
     return [f"the job is COMPLETED with {wrong_count} wrong values"] if wrong_count else []
 
 
+def check_last_partition(cluster, source, is_control):
+    (cluster.directory / "block").touch()
+    damages_last = "--unfinished-outbox" in sys.argv or "--running-partition" in sys.argv
+    job_id = submit_program(cluster, source.replace("DAMAGES_LAST", str(damages_last).lower()))
+    require_condition((cluster.directory / "blocked").exists, 120, "the last partition to block")
+    if not is_control:
+        damage_markers(cluster)
+    (cluster.directory / "blocked").unlink()
+    cluster.start_workers(["w0"])
+    return check_output(cluster, job_id)
+
+
+def check_adopted_partitions(cluster, is_control):
+    job_id = submit_program(cluster, PROPERTY_SOURCE, min_superstep_ms=300, checkpoint_interval=100)
+    cluster.wait_for_superstep(job_id, 2, 180)
+    lost_partition = cluster.get_owners(job_id)["w0"][0]
+    cluster.send_signal("w0", signal.SIGSTOP)
+    (cluster.directory / f"block-{lost_partition}").touch()
+    cluster.kill_processes(["w0"])
+    require_condition((cluster.directory / "blocked").exists, 180, "w1 to compute an adopted partition")
+    if not is_control:
+        damage_markers(cluster)
+    (cluster.directory / "blocked").unlink()
+    cluster.start_workers(["w2", "w3"])
+    return check_output(cluster, job_id)
+
+
 def check_promise(is_control):
     with Cluster(worker_memory="128M", log_budget="4G") as cluster:
+        if "check_adopted_partitions" in sys.argv:
+            cluster.start_workers(["w0", "w1"])
+            return check_adopted_partitions(cluster, is_control)
         cluster.start_workers(["w1"])
-        (cluster.directory / "block").touch()
-        job_id = submit_program(cluster)
-        require_condition((cluster.directory / "blocked").exists, 120, "the last partition to block")
-        if not is_control:
-            damage_markers(cluster)
-        (cluster.directory / "blocked").unlink()
-        cluster.start_workers(["w0"])
-        return check_output(cluster, job_id)
+        uses_array = "--waiting-partitions" in sys.argv or "--running-partition" in sys.argv
+        return check_last_partition(cluster, ARRAY_SOURCE if uses_array else MESSAGE_SOURCE, is_control)
 
 
 run_script(check_promise)

@@ -7,7 +7,9 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.api.Schema;
+import org.lorvik.engine.compute.message.RunningChecksum;
 import org.lorvik.engine.memory.ColumnCodec;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
@@ -21,6 +23,8 @@ final class BytesColumn implements AutoCloseable {
   private final long offsets;
   private final long lengths;
   private NativeBuffer arena = NativeBuffer.allocate(0);
+  // Covers the used words of an arena in the spill file.
+  private @Nullable RunningChecksum checksum;
   private long usedWordCount;
   private long liveWordCount;
 
@@ -54,12 +58,19 @@ final class BytesColumn implements AutoCloseable {
       }
       setLong(offsets, vertex, usedWordCount);
       usedWordCount += wordCount;
+      if (checksum != null) {
+        checksum.setWordCount(usedWordCount);
+      }
     }
     setLong(lengths, vertex, value.remaining());
+    long offset = getLong(offsets, vertex);
     long words = getAddress(vertex);
     long hash = value.remaining();
     for (int index = 0; index < wordCount; index++) {
       long word = WordCodec.readWord(value, index);
+      if (checksum != null) {
+        checksum.replaceWord(offset + index, word);
+      }
       setLong(words, index, word);
       hash = Digests.addToHash(hash, word);
     }
@@ -76,7 +87,7 @@ final class BytesColumn implements AutoCloseable {
   /** Writes the packed lengths and then the words in vertex order. Returns the number of bytes. */
   long encodeValues(long target) {
     int lengthsSize = ColumnCodec.encodeColumn(lengths, vertexCount, 0, target);
-    return lengthsSize + copyValues(target + lengthsSize);
+    return lengthsSize + copyValues(target + lengthsSize, null);
   }
 
   /** Reverses {@link #encodeValues}. */
@@ -89,8 +100,16 @@ final class BytesColumn implements AutoCloseable {
     liveWordCount = usedWordCount;
     long size = liveWordCount * Long.BYTES;
     long words = input.readBytes(size);
-    replaceArena(NativeBuffer.allocate(size));
-    copyBytes(words, arena.getAddress(), size);
+    NativeBuffer newArena = NativeBuffer.allocate(size);
+    replaceArena(newArena, createChecksum(newArena));
+    appendWords(words, arena.getAddress(), liveWordCount, checksum);
+  }
+
+  /** Throws if the arena is damaged. */
+  void verifyValues() {
+    if (checksum != null) {
+      checksum.verifyWords();
+    }
   }
 
   @Override
@@ -105,19 +124,32 @@ final class BytesColumn implements AutoCloseable {
 
   private void compactArena() {
     NativeBuffer newArena = NativeBuffer.allocate(chooseArenaSize());
-    copyValues(newArena.getAddress());
+    RunningChecksum newChecksum = createChecksum(newArena);
+    copyValues(newArena.getAddress(), newChecksum);
     assignOffsets();
-    replaceArena(newArena);
+    replaceArena(newArena, newChecksum);
   }
 
-  private long copyValues(long target) {
+  private long copyValues(long target, @Nullable RunningChecksum targetChecksum) {
     long size = 0;
     for (int vertex = 0; vertex < vertexCount; vertex++) {
-      long valueSize = (long) getWordCount(getLength(vertex)) * Long.BYTES;
-      copyBytes(getAddress(vertex), target + size, valueSize);
-      size += valueSize;
+      long wordCount = getWordCount(getLength(vertex));
+      appendWords(getAddress(vertex), target + size, wordCount, targetChecksum);
+      size += wordCount * Long.BYTES;
     }
     return size;
+  }
+
+  private static void appendWords(
+      long source, long target, long wordCount, @Nullable RunningChecksum targetChecksum) {
+    copyBytes(source, target, wordCount * Long.BYTES);
+    if (targetChecksum != null) {
+      targetChecksum.appendWords(source, wordCount);
+    }
+  }
+
+  private static @Nullable RunningChecksum createChecksum(NativeBuffer arena) {
+    return arena.needsChecksum() ? new RunningChecksum(arena, arena.getAddress()) : null;
   }
 
   private void assignOffsets() {
@@ -128,8 +160,12 @@ final class BytesColumn implements AutoCloseable {
     }
   }
 
-  private void replaceArena(NativeBuffer newArena) {
-    arena.close();
-    arena = newArena;
+  private void replaceArena(NativeBuffer newArena, @Nullable RunningChecksum newChecksum) {
+    try (var _ = arena) {
+      verifyValues();
+    } finally {
+      arena = newArena;
+      checksum = newChecksum;
+    }
   }
 }

@@ -54,6 +54,7 @@ public final class IncrementalCodec {
                 : column.encodeColumn(superstep, baseSuperstep, pool, target);
       }
       state.truncateSize(target - state.getAddress());
+      partition.verifyState();
       return pool.copyBuffer(state);
     }
   }

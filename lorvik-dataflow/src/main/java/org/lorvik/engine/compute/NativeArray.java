@@ -138,6 +138,10 @@ abstract sealed class NativeArray implements NumberArray, AutoCloseable {
     }
   }
 
+  final NativeBuffer getBuffer() {
+    return buffer;
+  }
+
   final long getEncodedSize() {
     return Long.BYTES + length * elementBytes;
   }

@@ -104,6 +104,7 @@ public class Outbox {
    */
   protected void beginSuperstep(long activeBits) {
     frontierSize = 0;
+    localMessages.verifyMessages();
     localMessages.clearMessages();
     indexMessages.clearMessages();
     idMessages.clearMessages();
@@ -150,7 +151,6 @@ public class Outbox {
     // These keys become offsets in the partition's columns.
     checkKeys(senderList, 0);
     checkKeys(localMessages, topology.getFirstVertexIndex());
-    sealLists();
   }
 
   /** Called when the partition closes. */
@@ -160,10 +160,6 @@ public class Outbox {
 
   protected final void freeLists() {
     getLists().forEach(MessageList::clearMessages);
-  }
-
-  final void sealLists() {
-    getLists().forEach(MessageList::sealMessages);
   }
 
   final long getMaxEncodedSize() {

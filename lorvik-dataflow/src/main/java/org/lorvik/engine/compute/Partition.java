@@ -5,6 +5,7 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -105,6 +106,18 @@ public final class Partition implements AutoCloseable {
     return computeCount;
   }
 
+  /** Seals the columns and arrays, which must not change until the next superstep. */
+  public void sealState() {
+    forEachBuffer(NativeBuffer::sealContent);
+  }
+
+  /** Throws if the spill file has damaged the topology, a bytes property or the sealed state. */
+  public void verifyState() {
+    forEachBuffer(NativeBuffer::verifyContent);
+    bytesColumns.forEach(BytesColumn::verifyValues);
+    topology.verifySections();
+  }
+
   public PartitionCodec createCodec() {
     return new PartitionCodec(this, pool);
   }
@@ -138,6 +151,12 @@ public final class Partition implements AutoCloseable {
       incrementalCodec.freeHistory();
     }
     columns.close();
+  }
+
+  /** Verifies the state, and allows changes until {@link #finishSuperstep}. */
+  void unsealState() {
+    forEachBuffer(NativeBuffer::unsealContent);
+    verifyState();
   }
 
   long[] getPropertyAddresses() {
@@ -199,9 +218,17 @@ public final class Partition implements AutoCloseable {
     wasIdle = newResult.computedVertexCount() == 0;
     activeVertexCount = wasIdle ? 0 : countActiveVertices();
     for (Outbox outbox : outboxes) {
-      outbox.sealLists();
       wasIdle = wasIdle && outbox.getFrontierSize() == 0;
     }
     computeCount++;
+    verifyState();
+    sealState();
+  }
+
+  private void forEachBuffer(Consumer<NativeBuffer> action) {
+    action.accept(columns);
+    for (NativeArray array : arrays) {
+      action.accept(array.getBuffer());
+    }
   }
 }

@@ -62,6 +62,7 @@ public final class PartitionCodec {
         }
         state.truncateSize(
             encodeRemainder(target, createValuesCodec(bitmap, VERSION)) - state.getAddress());
+        partition.verifyState();
         return state;
       }
     }

@@ -61,16 +61,19 @@ public final class PartitionRunner implements AutoCloseable {
    */
   public void runSuperstep(
       Partition partition, @Nullable SuperstepRecord previous, ChannelInput[] inputs) {
-    if (previous != null && previous.getActivatesAllVertices()) {
-      partition.activateAllVertices();
-    }
-    boolean hasWork = partition.hasActiveVertex();
+    boolean activatesAll = previous != null && previous.getActivatesAllVertices();
+    boolean hasWork =
+        activatesAll ? partition.getTopology().getVertexCount() > 0 : partition.hasActiveVertex();
     for (ChannelInput input : inputs) {
       hasWork |= !input.isEmpty();
     }
     if (!hasWork && partition.wasIdle()) {
       partition.skipSuperstep();
       return;
+    }
+    partition.unsealState();
+    if (activatesAll) {
+      partition.activateAllVertices();
     }
     int computedVertexCount = 0;
     if (hasWork) {

@@ -12,7 +12,7 @@ public interface ChunkStream {
   /** Adds the chunks for {@code target}. */
   void planChunks(ShardAssignment target, List<Chunk.Builder> chunks);
 
-  /** Verifies the sent messages that have spilled, before the delivery counts as complete. */
+  /** Verifies the spilled messages, after all chunks are planned and before any is built. */
   default void verifyMessages() {}
 
   /** Frees the messages at the end of the delivery. */

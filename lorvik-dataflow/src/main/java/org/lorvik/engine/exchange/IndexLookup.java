@@ -1,11 +1,12 @@
 package org.lorvik.engine.exchange;
 
 import static org.lorvik.engine.memory.NativeMemory.getLong;
-import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.Outbox;
@@ -31,6 +32,7 @@ public final class IndexLookup {
   private final ExchangeContext context;
   private final List<Outbox> outboxes;
   private final List<Request> requests = new ArrayList<>();
+  private final NavigableMap<Long, MessageList> listsByKeysAddress = new TreeMap<>();
 
   /** Plans the requests of {@code partitions} to {@code shards}. */
   public IndexLookup(
@@ -42,6 +44,7 @@ public final class IndexLookup {
     context.executor.runLoop(
         lists.size(),
         (threadIndex, index) -> context.sorters[threadIndex].sortMessages(lists.get(index), null));
+    lists.forEach(list -> listsByKeysAddress.put(list.getRun(0, 0).keys(), list));
     long[] firstIds = context.getFirstKeys(KeySpace.ID);
     for (ShardAssignment shard : shards) {
       List<MessageRun> runs =
@@ -72,7 +75,7 @@ public final class IndexLookup {
 
   /** Moves the messages behind each outbox's messages to indexes. */
   public void applyResponses(IntFunction<NativeBuffer> responses) {
-    outboxes.forEach(outbox -> outbox.getMessages(KeySpace.ID).unsealMessages());
+    outboxes.forEach(outbox -> outbox.getMessages(KeySpace.ID).verifyMessages());
     context.executor.runLoop(
         requests.size(),
         (_, index) -> replaceIds(requests.get(index).messages(), responses.apply(index)));
@@ -82,7 +85,7 @@ public final class IndexLookup {
           MessageList list = outboxes.get(index).getMessages(KeySpace.ID);
           MessageList indexList = outboxes.get(index).getMessages(KeySpace.INDEX);
           indexList.addRun(list.getRun(0, list.getCount()));
-          indexList.sealMessages();
+          list.verifyMessages();
           list.clearMessages();
         });
   }
@@ -98,6 +101,9 @@ public final class IndexLookup {
     response.verifyContent();
     int idCount = 0;
     for (MessageRun run : messages) {
+      var owner = Objects.requireNonNull(listsByKeysAddress.floorEntry(run.keys()));
+      MessageList list = owner.getValue();
+      int start = (int) ((run.keys() - owner.getKey()) / Long.BYTES);
       for (int index = 0; index < run.count(); ) {
         long id = getLong(run.keys(), index);
         long vertexIndex =
@@ -108,10 +114,11 @@ public final class IndexLookup {
           throw context.graph.createUnknownTargetException(id);
         }
         for (; index < run.count() && getLong(run.keys(), index) == id; index++) {
-          setLong(run.keys(), index, vertexIndex);
+          list.setMessageConcurrently(start + index, vertexIndex, getLong(run.values(), index));
         }
       }
     }
+    response.verifyContent();
   }
 
   private static List<Outbox> selectOutboxes(ExchangeContext context, Partition[] partitions) {

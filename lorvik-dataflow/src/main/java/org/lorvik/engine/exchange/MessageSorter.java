@@ -18,11 +18,8 @@ public final class MessageSorter {
     this.temporary = new MessageList(pool);
   }
 
-  /**
-   * Sorts and seals the list and, with a combiner, combines the messages to each key in send order.
-   */
+  /** Sorts the list and, with a combiner, combines the messages to each key in send order. */
   public void sortMessages(MessageList messages, @Nullable LongBinaryOperator combiner) {
-    messages.unsealMessages();
     MessageList sorted =
         messages.getCount() <= MAX_INSERTION_COUNT
             ? sortByInsertion(messages)
@@ -38,7 +35,8 @@ public final class MessageSorter {
       messages.setMessage(count++, key, value);
     }
     messages.setCount(count);
-    messages.sealMessages();
+    messages.verifyMessages();
+    temporary.verifyMessages();
     temporary.clearMessages();
   }
 

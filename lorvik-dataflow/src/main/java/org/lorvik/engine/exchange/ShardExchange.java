@@ -194,8 +194,8 @@ public final class ShardExchange implements AutoCloseable {
       transfers.addTransfer(target, chunks);
       chunks.clear();
     }
-    long remoteBytes = transfers.sendChunks();
     streams.forEach(ChunkStream::verifyMessages);
+    long remoteBytes = transfers.sendChunks();
     streams.forEach(ChunkStream::clearMessages);
     return remoteBytes;
   }

@@ -90,11 +90,10 @@ final class OutputRows implements AutoCloseable {
       List<MessageRun> runs = getRuns(column);
       MessageList rows = new MessageList(pool);
       sortedColumns.add(rows);
-      // Reserves the capacity.
-      rows.setCount(MessageRun.sumCounts(runs));
-      rows.setCount(0);
+      rows.reserveCapacity(MessageRun.sumCounts(runs));
       runs.forEach(rows::addRun);
     }
+    payloads.forEach(NativeBuffer::verifyContent);
     freePayloads();
   }
 

@@ -41,6 +41,7 @@ final class OutputShuffle {
       List<Partition> partitions,
       BitSet skippedFiles,
       BiConsumer<ShardAssignment, NativeBuffer> sink) {
+    context.runLoop(partitions.size(), (_, index) -> partitions.get(index).verifyState());
     // Workers start at different files, so that they do not all send to one at a time.
     long firstFile =
         (long) files.getFileCount()

@@ -125,6 +125,7 @@ final class ShardPartitions implements AutoCloseable {
       } else {
         loadInputColumns(partition);
       }
+      partition.sealState();
       return partition;
     } catch (IOException | RuntimeException exception) {
       partition.close();

@@ -54,6 +54,7 @@ final class TopCollector {
         }
       }
     }
+    partition.verifyState();
   }
 
   private boolean isCandidate(long key, long id) {

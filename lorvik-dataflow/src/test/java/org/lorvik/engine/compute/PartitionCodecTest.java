@@ -16,6 +16,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.lorvik.api.ChannelOptions;
 import org.lorvik.api.Direction;
+import org.lorvik.api.LongArray;
 import org.lorvik.api.LongProperty;
 import org.lorvik.engine.channel.registry.ChannelKinds;
 import org.lorvik.engine.compute.message.KeySpace;
@@ -245,6 +246,43 @@ class PartitionCodecTest {
       codec.decodeValues(input, absentBits, decoded.getAddress());
       assertThat(input.readBytes(0) - encoded.getAddress()).isEqualTo(size);
       assertThat(decoded.getSegment().mismatch(values.getSegment())).isEqualTo(-1);
+    }
+  }
+
+  @Property(tries = 100, seed = "1")
+  void detectsDamageInSealedPartition(@ForAll long seed, @ForAll @IntRange(max = 3) int bufferIndex)
+      throws IOException {
+    Random random = new Random(seed);
+    ProgramSchema fullSchema = new ProgramSchema();
+    var _ = fullSchema.addLongProperty("number");
+    var _ = fullSchema.addBytesProperty("bytes");
+    var _ = fullSchema.addPartitionArray("array", LongArray.class);
+    try (PartitionTopology topology = new PartitionTopology(graph, 0, List.of());
+        Partition partition = new Partition(topology, fullSchema, List.of(), pool)) {
+      topology.loadSections(List.of(), ReadRetryPolicy.NONE);
+      BytesColumn bytes = partition.getBytesColumn(0);
+      for (int index = 0; index < 200; index++) {
+        byte[] value = new byte[random.nextInt(100)];
+        random.nextBytes(value);
+        bytes.setValue(random.nextInt(20), ByteBuffer.wrap(value));
+      }
+      bytes.setValue(3, ByteBuffer.allocate(20));
+      partition.getArrays().getFirst().setLength(1);
+      partition.sealState();
+      partition.verifyState();
+      long[] addresses = {
+        partition.getColumnAddress(0),
+        bytes.getAddress(3),
+        partition.getArrays().getFirst().address,
+        topology.getVertices().getIdsAddress()
+      };
+      long word = NativeMemory.getLong(addresses[bufferIndex], 0);
+
+      NativeMemory.setLong(addresses[bufferIndex], 0, word ^ 1L << random.nextInt(Long.SIZE));
+      Throwable failure = catchThrowable(partition::unsealState);
+      NativeMemory.setLong(addresses[bufferIndex], 0, word);
+
+      assertThat(failure).hasMessageContaining("wrong checksum");
     }
   }
 

@@ -172,11 +172,10 @@ public final class Adjacency implements AutoCloseable {
   /** Returns the search of these rows, which the first call builds. */
   public RowSearch getRowSearch() {
     if (rowSearch == null) {
-      rowSearch =
-          new RowSearch(
-              this,
-              targetBitCount,
-              buffers.addBuffer(NativeBuffer.allocate((long) vertexCount * Long.BYTES)));
+      NativeBuffer heads =
+          buffers.addBuffer(NativeBuffer.allocate((long) vertexCount * Long.BYTES));
+      rowSearch = new RowSearch(this, targetBitCount, heads);
+      heads.sealContent();
     }
     return rowSearch;
   }
@@ -184,6 +183,11 @@ public final class Adjacency implements AutoCloseable {
   /** Returns the edge's weight, or 1 if no weights were loaded. */
   public double getWeight(int edge) {
     return weightsAddress == 0 ? 1 : NativeMemory.getDouble(weightsAddress, edge);
+  }
+
+  /** Throws if the spill file has damaged a section. */
+  public void verifySections() {
+    buffers.verifyBuffers();
   }
 
   @Override

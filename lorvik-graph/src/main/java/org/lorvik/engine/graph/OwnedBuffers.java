@@ -17,11 +17,13 @@ final class OwnedBuffers {
 
   private OwnedBuffers() {}
 
-  /** Runs {@code loader}, and frees its buffers if it fails. */
+  /** Runs {@code loader} and seals its buffers, or frees them if it fails. */
   static <T> T runLoader(Loader<T> loader) throws IOException {
     OwnedBuffers buffers = new OwnedBuffers();
     try {
-      return loader.loadObject(buffers);
+      T object = loader.loadObject(buffers);
+      buffers.buffers.forEach(NativeBuffer::sealContent);
+      return object;
     } catch (IOException | RuntimeException exception) {
       buffers.freeBuffers();
       throw exception;
@@ -36,6 +38,10 @@ final class OwnedBuffers {
   /** Loads a section and returns the address of its payload. */
   long loadPayload(SectionTable table, SectionKind kind, int partition) throws IOException {
     return Sections.getPayloadAddress(addBuffer(table.loadSection(kind, partition)).getAddress());
+  }
+
+  void verifyBuffers() {
+    buffers.forEach(NativeBuffer::verifyContent);
   }
 
   void freeBuffers() {

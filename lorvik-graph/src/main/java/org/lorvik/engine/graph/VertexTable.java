@@ -31,6 +31,11 @@ public final class VertexTable implements AutoCloseable {
     return outDegreesAddress;
   }
 
+  /** Throws if the spill file has damaged a section. */
+  public void verifySections() {
+    buffers.verifyBuffers();
+  }
+
   @Override
   public void close() {
     buffers.freeBuffers();

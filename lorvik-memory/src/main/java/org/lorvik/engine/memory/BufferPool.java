@@ -77,7 +77,7 @@ public final class BufferPool {
   public NativeBuffer copyBuffer(NativeBuffer buffer) {
     NativeBuffer copy = acquireBuffer(buffer.getSize());
     NativeMemory.copyBytes(buffer.getAddress(), copy.getAddress(), buffer.getSize());
-    return copy.sealContent();
+    return copy.sealCopy(buffer);
   }
 
   /** Frees the buffers that are not in use. */
@@ -107,6 +107,10 @@ public final class BufferPool {
     return spillFile;
   }
 
+  NativeBuffer markSpilled(NativeBuffer buffer) {
+    return buffer.setDamageHandler(onDamage);
+  }
+
   synchronized void freeUnusedMemory() {
     freeAddressesByCapacity.forEach(
         (capacity, addresses) -> {
@@ -134,7 +138,7 @@ public final class BufferPool {
                 ? spillFile.acquireBlock(capacity)
                 : overdraft.trySpillBlock(spillFile, capacity);
         if (address != 0) {
-          return new NativeBuffer(address, capacity, size, recycler).setDamageHandler(onDamage);
+          return markSpilled(new NativeBuffer(address, capacity, size, recycler));
         }
       }
     }

@@ -72,8 +72,9 @@ public final class MemoryOverdraft {
         long address = trySpillBlock(file, capacity);
         if (address != 0) {
           spilledLongLivedBytes += size;
-          return new NativeBuffer(
-              address, capacity, size, (_, _) -> recycleLongLived(address, capacity, size));
+          return pool.markSpilled(
+              new NativeBuffer(
+                  address, capacity, size, (_, _) -> recycleLongLived(address, capacity, size)));
         }
       }
     }

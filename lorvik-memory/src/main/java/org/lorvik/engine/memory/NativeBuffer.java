@@ -128,14 +128,29 @@ public final class NativeBuffer implements AutoCloseable {
     return this;
   }
 
+  /** Seals this copy of {@code source} with the checksum of the source's bytes, and returns it. */
+  NativeBuffer sealCopy(NativeBuffer source) {
+    if (needsChecksum()) {
+      checksum = source.computeChecksum();
+      hasChecksum = true;
+    }
+    source.verifyContent();
+    return this;
+  }
+
   /** Runs the damage handler and throws, if this buffer has changed since it was sealed. */
   public void verifyContent() {
     if (hasChecksum && computeChecksum() != checksum) {
-      if (onDamage != null) {
-        onDamage.run();
-      }
-      throw new IllegalStateException("wrong checksum of a sealed buffer of " + size + " bytes");
+      throw reportDamage();
     }
+  }
+
+  /** Runs the damage handler, and returns the exception to throw. */
+  public IllegalStateException reportDamage() {
+    if (onDamage != null) {
+      onDamage.run();
+    }
+    return new IllegalStateException("wrong checksum of a buffer of " + size + " bytes");
   }
 
   /** Verifies this buffer, and allows changes again. */

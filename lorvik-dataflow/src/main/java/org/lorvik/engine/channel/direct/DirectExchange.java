@@ -105,20 +105,21 @@ public class DirectExchange implements ChannelExchange {
 
   @Override
   public final void clearInput(int partitionIndex) {
-    localLists[partitionIndex].clearMessages();
-    indexInbox.clearPartition(partitionIndex);
-    idInbox.clearPartition(partitionIndex);
+    localLists[partitionIndex].verifyMessages();
+    indexInbox.verifyPartition(partitionIndex);
+    idInbox.verifyPartition(partitionIndex);
+    freeInput(partitionIndex);
   }
 
   @Override
   public void resetState() {
-    IntStream.range(0, localLists.length).forEach(this::clearInput);
+    IntStream.range(0, localLists.length).forEach(this::freeInput);
   }
 
   @Override
   public void close() {
     getStreams().forEach(ChunkStream::clearMessages);
-    IntStream.range(0, localLists.length).forEach(this::clearInput);
+    IntStream.range(0, localLists.length).forEach(this::freeInput);
   }
 
   /** Returns whether an encoding sends some sendToNeighbors values as point-to-point messages. */
@@ -169,6 +170,12 @@ public class DirectExchange implements ChannelExchange {
     return selected;
   }
 
+  private void freeInput(int partitionIndex) {
+    localLists[partitionIndex].clearMessages();
+    indexInbox.clearPartition(partitionIndex);
+    idInbox.clearPartition(partitionIndex);
+  }
+
   private void encodePartition(
       int threadIndex,
       int partitionIndex,
@@ -181,7 +188,6 @@ public class DirectExchange implements ChannelExchange {
       // An epoch change can repeat the encoding before the messages were consumed.
       localLists[partitionIndex].clearMessages();
       expandValues(threadIndex, outbox, isDense, localLists[partitionIndex], expanded);
-      localLists[partitionIndex].sealMessages();
     }
     // Sorting an outbox again changes nothing, so a checkpoint may hold it in either order.
     MessageSorter sorter = context.sorters[threadIndex];

@@ -31,6 +31,8 @@ public final class MessageStream implements ChunkStream {
   // Each is null, an own list or an outbox's.
   private final @Nullable MessageList[] lists;
   private volatile boolean hasMessages;
+  // Any of the lists that has checksums.
+  private volatile @Nullable MessageList spilledList;
 
   public MessageStream(ExchangeContext context, int channel, Chunk.Type type, int listCount) {
     this.context = context;
@@ -57,7 +59,9 @@ public final class MessageStream implements ChunkStream {
     if (list.getCount() == 0) {
       return;
     }
-    list.sealMessages();
+    if (list.hasChecksums()) {
+      spilledList = list;
+    }
     lists[listIndex] = list;
     hasMessages = true;
     if (segment != null) {
@@ -103,11 +107,15 @@ public final class MessageStream implements ChunkStream {
 
   @Override
   public void verifyMessages() {
-    for (int index = 0; hasMessages && index < lists.length; index++) {
-      MessageList list = lists[index];
-      if (list != null) {
-        list.verifyMessages();
-      }
+    if (spilledList != null) {
+      context.executor.runLoop(
+          lists.length,
+          (_, index) -> {
+            MessageList list = lists[index];
+            if (list != null) {
+              list.verifyMessages();
+            }
+          });
     }
   }
 
@@ -115,6 +123,7 @@ public final class MessageStream implements ChunkStream {
   public void clearMessages() {
     if (hasMessages) {
       hasMessages = false;
+      spilledList = null;
       Arrays.fill(lists, null);
       for (MessageList list : ownLists) {
         list.clearMessages();
@@ -123,24 +132,24 @@ public final class MessageStream implements ChunkStream {
   }
 
   private NativeBuffer packList(MessageList list) {
-    NativeBuffer entry = context.pool.acquireBuffer(list.getMaxEncodedSize());
-    entry.truncateSize(list.encodeMessages(entry.getAddress()));
-    return context.pool.shrinkBuffer(entry);
+    return list.packMessages(context.pool.acquireBuffer(list.getMaxEncodedSize()), 0);
   }
 
   private Chunk.Builder planChunk(List<MessageRun> runs, int count) {
+    // A chunk reads only a part of each list. This checksum covers it after verifyMessages.
+    MessageList spilled = spilledList;
+    long checksum = spilled == null ? 0 : MessageRun.computeChecksum(runs);
     return () -> {
       MessageList list = new MessageList(context.pool);
       try {
-        // Reserves the capacity, so that the list does not grow with each run.
-        list.setCount(count);
-        list.setCount(0);
+        list.reserveCapacity(count);
         runs.forEach(list::addRun);
+        if (spilled != null && MessageRun.computeChecksum(runs) != checksum) {
+          throw spilled.reportDamage();
+        }
         NativeBuffer payload =
             Chunk.createPayload(context.pool, type, channel, 0, count, list.getMaxEncodedSize());
-        payload.truncateSize(
-            Chunk.HEADER_BYTES + list.encodeMessages(payload.getAddress() + Chunk.HEADER_BYTES));
-        return context.pool.shrinkBuffer(payload);
+        return list.packMessages(payload, Chunk.HEADER_BYTES);
       } finally {
         list.clearMessages();
       }

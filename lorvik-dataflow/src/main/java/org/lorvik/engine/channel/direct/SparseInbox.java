@@ -52,9 +52,6 @@ final class SparseInbox {
       lists[partitionIndex].setCount(total);
     }
     scanChunks(chunks, positions, true);
-    for (MessageList list : lists) {
-      list.sealMessages();
-    }
   }
 
   void markReceivers(BitSet partitionIndexes) {
@@ -68,8 +65,8 @@ final class SparseInbox {
   /** Adds a partition's messages, keyed by dense index, to {@code runs}. Called once. */
   void addRun(int partitionIndex, PartitionTopology topology, List<MessageRun> runs) {
     MessageList list = lists[partitionIndex];
-    list.unsealMessages();
     if (keySpace == KeySpace.ID) {
+      list.verifyMessages();
       // Messages to one vertex are often consecutive.
       for (int index = 0; index < list.getCount(); ) {
         long id = list.getKey(index);
@@ -80,6 +77,10 @@ final class SparseInbox {
       }
     }
     list.addViewTo(runs);
+  }
+
+  void verifyPartition(int partitionIndex) {
+    lists[partitionIndex].verifyMessages();
   }
 
   void clearPartition(int partitionIndex) {
@@ -117,7 +118,7 @@ final class SparseInbox {
       partitionIndex = findPartitionIndex(key, partitionIndex);
       int position = positions[partitionIndex]++;
       if (copiesMessages) {
-        lists[partitionIndex].setMessage(position, key, getLong(run.values(), index));
+        lists[partitionIndex].setMessageConcurrently(position, key, getLong(run.values(), index));
       }
     }
   }

@@ -261,6 +261,7 @@ final class MonotoneExchange extends DirectExchange {
           getSenders(partition).listSenders(context.secondScratches[threadIndex])) {
         channel.pushValues(threadIndex, partition.getTopology(), senders, batch);
       }
+      getSenders(partition).verifySenders();
     }
     batch.flushCandidates();
 

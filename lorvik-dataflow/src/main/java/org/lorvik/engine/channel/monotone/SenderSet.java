@@ -59,7 +59,7 @@ final class SenderSet implements SenderSink {
 
   /** Returns the local vertex and the value of every call. {@code scratch} holds the first run. */
   List<MessageRun> listSenders(ScratchBuffer scratch) {
-    otherSenders.verifyMessages();
+    verifySenders();
     int count = NativeMemory.countBits(bitmap, wordCount);
     long keys = scratch.reserveLongs(2L * count);
     long values = keys + (long) count * Long.BYTES;
@@ -84,6 +84,10 @@ final class SenderSet implements SenderSink {
     } else {
       otherSenders.addMessage(vertex, value);
     }
+  }
+
+  void verifySenders() {
+    otherSenders.verifyMessages();
   }
 
   void clearSenders() {

@@ -17,16 +17,18 @@ import org.lorvik.engine.memory.ScratchBuffer;
 /**
  * Point-to-point messages as two off-heap columns: target keys and values. Empty until used.
  *
- * <p>A list that waits for its reader is sealed like a {@link NativeBuffer}. Its messages must then
- * not be overwritten until {@link #unsealMessages} or {@link #setCount}.
+ * <p>A list in the spill file has a {@link RunningChecksum} per column, so it must change only
+ * through its own methods. A reader calls {@link #verifyMessages} after its last read, and before a
+ * result leaves the worker.
  */
 public final class MessageList {
   private static final int MAX_COUNT = 1 << 27;
 
+  private record Checksums(RunningChecksum keys, RunningChecksum values) {}
+
   private final BufferPool pool;
   private @Nullable NativeBuffer buffer;
-  // Slices of both columns, if they have checksums.
-  private List<NativeBuffer> sealedColumns = List.of();
+  private @Nullable Checksums checksums;
   private long keys;
   private long values;
   private int capacity;
@@ -52,27 +54,55 @@ public final class MessageList {
     if (count == capacity) {
       growCapacity(count + 1L);
     }
-    setMessage(count++, key, value);
+    if (checksums != null) {
+      checksums.keys.appendWord(key);
+      checksums.values.appendWord(value);
+    }
+    writeMessage(count++, key, value);
   }
 
   /** Appends a copy of {@code run}. */
   public void addRun(MessageRun run) {
+    reserveCapacity((long) count + run.count());
     long offset = (long) count * Long.BYTES;
-    setCount((long) count + run.count());
     copyBytes(run.keys(), keys + offset, (long) run.count() * Long.BYTES);
     copyBytes(run.values(), values + offset, (long) run.count() * Long.BYTES);
+    if (checksums != null) {
+      checksums.keys.appendWords(run.keys(), run.count());
+      checksums.values.appendWords(run.values(), run.count());
+    }
+    count += run.count();
   }
 
   public void setMessage(int index, long key, long value) {
-    setLong(keys, index, key);
-    setLong(values, index, value);
+    if (checksums != null) {
+      checksums.keys.replaceWord(index, key);
+      checksums.values.replaceWord(index, value);
+    }
+    writeMessage(index, key, value);
+  }
+
+  /** Like {@link #setMessage}, while other threads set other messages. */
+  public void setMessageConcurrently(int index, long key, long value) {
+    if (checksums != null) {
+      checksums.keys.replaceWordConcurrently(index, key);
+      checksums.values.replaceWordConcurrently(index, value);
+    }
+    writeMessage(index, key, value);
+  }
+
+  public void reserveCapacity(long minCapacity) {
+    if (minCapacity > capacity) {
+      growCapacity(minCapacity);
+    }
   }
 
   /** Truncates the list, or extends it with undefined messages. */
   public void setCount(long newCount) {
-    unsealMessages();
-    if (newCount > capacity) {
-      growCapacity(newCount);
+    reserveCapacity(newCount);
+    if (checksums != null) {
+      checksums.keys.setWordCount(newCount);
+      checksums.values.setWordCount(newCount);
     }
     count = (int) newCount;
   }
@@ -82,25 +112,18 @@ public final class MessageList {
     return new MessageRun(keys, values, count).getSlice(start, end);
   }
 
-  public void sealMessages() {
-    if (buffer != null && buffer.needsChecksum()) {
-      unsealMessages();
-      long size = (long) count * Long.BYTES;
-      sealedColumns =
-          List.of(
-              buffer.createSlice(0, size).sealContent(),
-              buffer.createSlice(values - keys, size).sealContent());
-    }
+  public boolean hasChecksums() {
+    return checksums != null;
   }
 
+  /** Throws if a message is damaged, or was when it was replaced. */
   public void verifyMessages() {
-    sealedColumns.forEach(NativeBuffer::verifyContent);
+    verifyChecksums(checksums);
   }
 
-  /** Verifies the messages, and allows changes again. */
-  public void unsealMessages() {
-    verifyMessages();
-    dropChecksums();
+  /** See {@link NativeBuffer#reportDamage}. Requires {@link #hasChecksums}. */
+  public IllegalStateException reportDamage() {
+    return Objects.requireNonNull(buffer).reportDamage();
   }
 
   /** Adds a verified view of the whole list to {@code runs}, unless it is empty. */
@@ -122,17 +145,42 @@ public final class MessageList {
 
   /** Writes the count and both packed columns, and returns the number of bytes. */
   public long encodeMessages(long target) {
-    verifyMessages();
     setLong(target, 0, count);
     long size = Long.BYTES;
     size += ColumnCodec.encodeColumn(keys, count, 0, target + size);
-    return size + ColumnCodec.encodeColumn(values, count, 0, target + size);
+    size += ColumnCodec.encodeColumn(values, count, 0, target + size);
+    verifyMessages();
+    return size;
+  }
+
+  /**
+   * Encodes the messages at {@code offset}, and passes {@code target} to {@link
+   * BufferPool#shrinkBuffer}.
+   */
+  public NativeBuffer packMessages(NativeBuffer target, long offset) {
+    long size = encodeMessages(target.getAddress() + offset);
+    target.truncateSize(offset + size);
+    boolean needsComparison = target.needsChecksum();
+    NativeBuffer packed = pool.shrinkBuffer(target);
+    // The checksum of packed includes any damage that preceded it.
+    if (needsComparison && !matchesEncoding(packed.getAddress() + offset, size)) {
+      packed.close();
+      throw target.reportDamage();
+    }
+    return packed;
   }
 
   /** Reverses {@link #encodeMessages}, and returns the number of bytes. */
   public long decodeMessages(long source) {
-    setCount(getLong(source, 0));
-    return decodeColumns(source, getRun(0, count));
+    long newCount = getLong(source, 0);
+    setCount(0);
+    reserveCapacity(newCount);
+    long size = decodeColumns(source, new MessageRun(keys, values, (int) newCount));
+    setCount(newCount);
+    if (checksums != null && !matchesEncoding(source, size)) {
+      throw reportDamage();
+    }
+    return size;
   }
 
   /**
@@ -158,7 +206,7 @@ public final class MessageList {
   /** Removes all messages and returns the memory to the pool. */
   public void clearMessages() {
     if (buffer != null) {
-      dropChecksums();
+      checksums = null;
       buffer.close();
       buffer = null;
     }
@@ -181,13 +229,31 @@ public final class MessageList {
     return size + ColumnCodec.decodeColumn(source + size, target.count(), 0, target.values());
   }
 
-  private void dropChecksums() {
-    sealedColumns.forEach(NativeBuffer::close);
-    sealedColumns = List.of();
+  private static void verifyChecksums(@Nullable Checksums checksums) {
+    if (checksums != null) {
+      checksums.keys.verifyWords();
+      checksums.values.verifyWords();
+    }
+  }
+
+  private boolean matchesEncoding(long source, long size) {
+    try {
+      long keyColumn = source + Long.BYTES;
+      long valueColumn = keyColumn + ColumnCodec.checkColumn(keyColumn, count, size - Long.BYTES);
+      return checkMessages(source, size) == count
+          && ColumnCodec.matchesColumn(keyColumn, count, keys)
+          && ColumnCodec.matchesColumn(valueColumn, count, values);
+    } catch (IndexOutOfBoundsException _) {
+      return false;
+    }
+  }
+
+  private void writeMessage(int index, long key, long value) {
+    setLong(keys, index, key);
+    setLong(values, index, value);
   }
 
   private void growCapacity(long minCapacity) {
-    unsealMessages();
     if (minCapacity > MAX_COUNT) {
       throw new JobFailedException(
           "a partition has more than %d point-to-point messages, or 8-byte words of bytes messages, on one channel in one superstep; use more partitions"
@@ -195,15 +261,22 @@ public final class MessageList {
     }
     int newCapacity = (int) Long.highestOneBit(Math.max(minCapacity, 16) * 2 - 1);
     NativeBuffer newBuffer = pool.acquireBuffer(2L * newCapacity * Long.BYTES);
-    long newValues = newBuffer.getAddress() + (long) newCapacity * Long.BYTES;
-    if (buffer != null) {
-      copyBytes(keys, newBuffer.getAddress(), (long) count * Long.BYTES);
-      copyBytes(values, newValues, (long) count * Long.BYTES);
-      buffer.close();
-    }
+    MessageRun oldMessages = getRun(0, count);
+    NativeBuffer oldBuffer = buffer;
+    Checksums oldChecksums = checksums;
     buffer = newBuffer;
     keys = newBuffer.getAddress();
-    values = newValues;
+    values = keys + (long) newCapacity * Long.BYTES;
+    checksums =
+        newBuffer.needsChecksum()
+            ? new Checksums(
+                new RunningChecksum(newBuffer, keys), new RunningChecksum(newBuffer, values))
+            : null;
     capacity = newCapacity;
+    count = 0;
+    try (oldBuffer) {
+      addRun(oldMessages);
+      verifyChecksums(oldChecksums);
+    }
   }
 }
