@@ -122,6 +122,9 @@ final class ShardPlanner {
           default -> planner.preferAdopters(model, listAdopterRuns());
         };
     if (placed.isEmpty()) {
+      placed = planner.placeLargestFirst();
+    }
+    if (placed.isEmpty()) {
       return new Plan(List.of(), 0, describeFailure(unplaced, kept));
     }
     double predictedMillis =

@@ -2,8 +2,10 @@ package org.lorvik.engine.placement;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Places partitions that have no owner. Each method returns nothing if they do not fit.
@@ -22,6 +24,8 @@ public final class RecoveryPlanner {
   // for its reads from storage and peers (journal/standby-copies.md).
   private static final double REMOTE_RELOAD_MILLIS = 1000;
   private static final double REMOTE_STALL_FACTOR = 2;
+  // Relative to the mean size. Placing every partition by size would give each its own shard.
+  private static final int LARGE_PARTITION_FACTOR = 2;
 
   private final PartitionSizes sizes;
   private final List<WorkerCapacity> workers;
@@ -116,10 +120,8 @@ public final class RecoveryPlanner {
       }
     }
     if (!others.isEmpty()) {
-      List<Placement> owned = new ArrayList<>(kept);
-      owned.addAll(placed);
       Optional<List<Placement>> rest =
-          new RecoveryPlanner(sizes, workers, owned, others).minimizeLostTime(model);
+          createRemainderPlanner(placed, others).minimizeLostTime(model);
       if (rest.isEmpty()) {
         return rest;
       }
@@ -148,6 +150,43 @@ public final class RecoveryPlanner {
         : local;
   }
 
+  /**
+   * A fallback for the other methods, which place partitions in order, and so may fill the only
+   * worker that can hold a large one. Gives each large partition, the largest first, to the worker
+   * with the least free memory that holds it, and scatters the others.
+   */
+  public Optional<List<Placement>> placeLargestFirst() {
+    List<Placement> singles =
+        Arrays.stream(distributor.getPartitions())
+            .mapToObj(partition -> new Placement(partition, 1, Placement.NO_WORKER))
+            .sorted(Comparator.comparingLong(run -> -sizes.getMemoryBytes(List.of(run))))
+            .toList();
+    long meanBytes = sizes.getMemoryBytes(0, sizes.getPartitionCount()) / sizes.getPartitionCount();
+    long[] freeBytes = new long[workers.size()];
+    Arrays.setAll(
+        freeBytes, worker -> workers.get(worker).memoryBytes() - keptLoads.memoryBytes[worker]);
+    List<Placement> placed = new ArrayList<>();
+    for (Placement single : singles) {
+      long bytes = sizes.getMemoryBytes(List.of(single));
+      if (bytes <= LARGE_PARTITION_FACTOR * meanBytes) {
+        break;
+      }
+      Optional<Integer> owner =
+          Arrays.stream(candidates)
+              .filter(worker -> freeBytes[worker] >= bytes)
+              .boxed()
+              .min(Comparator.comparingLong(worker -> freeBytes[worker]));
+      if (owner.isEmpty()) {
+        return Optional.empty();
+      }
+      freeBytes[owner.get()] -= bytes;
+      placed.add(new Placement(single.firstPartition(), 1, owner.get()));
+    }
+    return createRemainderPlanner(placed, singles.subList(placed.size(), singles.size()))
+        .scatterEvenly()
+        .map(rest -> Stream.concat(placed.stream(), rest.stream()).toList());
+  }
+
   public double predictStallMillis(RecoveryModel model, List<Placement> plan) {
     return model.predictStallMillis(
         keptLoads, new WorkerLoads(sizes, plan, workers.size()), workers, readers);
@@ -156,6 +195,12 @@ public final class RecoveryPlanner {
   double predictTotalMillis(RecoveryModel model, List<Placement> plan) {
     return model.predictTotalMillis(
         keptLoads, new WorkerLoads(sizes, plan, workers.size()), workers, readers);
+  }
+
+  private RecoveryPlanner createRemainderPlanner(List<Placement> placed, List<Placement> unplaced) {
+    List<Placement> owned = new ArrayList<>(kept);
+    owned.addAll(placed);
+    return new RecoveryPlanner(sizes, workers, owned, unplaced);
   }
 
   private static List<WorkerCapacity> limitToMedianSpeed(List<WorkerCapacity> workers) {

@@ -19,6 +19,21 @@ import org.junit.jupiter.api.Test;
 class RecoveryPlannerTest {
   private static final RecoveryModel MODEL = new RecoveryModel(12, 100, 3, 0.02);
 
+  @Property(tries = 100, seed = "1")
+  void placesLargePartitionOnOnlyWorkerThatHoldsIt(@ForAll long seed) {
+    Random random = new Random(seed);
+    List<Long> partitionBytes = new ArrayList<>(Collections.nCopies(13, 1L));
+    partitionBytes.set(random.nextInt(13), 9L);
+    PartitionSizes sizes = new PartitionSizes(partitionBytes, partitionBytes);
+    List<WorkerCapacity> workers =
+        new ArrayList<>(Collections.nCopies(4, new WorkerCapacity(1, 4, true)));
+    workers.set(random.nextInt(4), new WorkerCapacity(1, 9, true));
+    RecoveryPlanner planner =
+        new RecoveryPlanner(sizes, workers, List.of(), List.of(new Placement(0, 13, NO_WORKER)));
+
+    checkPlacement(planner.placeLargestFirst().orElseThrow(), sizes, workers, 13);
+  }
+
   @Property(tries = 300, seed = "1")
   void placesEachLostPartitionOnceWithinMemory(@ForAll long seed) {
     Random random = new Random(seed);
