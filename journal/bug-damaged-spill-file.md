@@ -6,8 +6,7 @@
   That covers outboxes, point-to-point inboxes, frames, log entries, packed states and output rows. A mismatch ends the worker with the file's name, since any thread can find it.
 - **Tests.** `workers/damaged_spill_file_changes_values`, `MemoryOverdraftTest.reportsDamageInSealedSpilledBufferAndItsSlice`. With the bounds checker, buffers in memory have checksums too, so every JUnit test finds a write to a sealed buffer.
 - **Cost.** Two or more passes over each spilled buffer, and a branch per other buffer; not measured.
-- **Still open** (`--unfinished-outbox`): a buffer that a thread is filling, sorting or reading, and an overdraft's partitions and scratch space, which change in place.
-  The kernel can evict a page between any two instructions, so no placement of checksums covers those. That needs locked pages, which `RLIMIT_MEMLOCK` limits, or [explicit reads and writes](point-to-point-memory.md). Neither was tried.
+- **Not covered:** buffers that change in place. See [the next fix](bug-damaged-spill-pages-in-use.md).
 
 A worker's other files, by reading the code: logs, peer and standby copies, shuffle files and checkpoints are verified at each read, and staged outputs are read back.
 [A jar's copy](bug-damaged-jar-copy.md) was verified only once. A BVGraph's properties and the native libraries have no checksum, and are loaded right after they are written.
