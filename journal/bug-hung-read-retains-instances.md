@@ -3,7 +3,9 @@
 - **Found by:** A model tester.
 - **Symptom:** The next job's instances did not fit, and the worker exited with `OutOfMemoryError`.
 - **Cause:** The next job got new compute threads, while the blocked one retained the `JobContext` and delayed its closing.
-- **Fix:** A closed job's runners drop their instances when the job is isolated. Static fields, and instances that a running call or a function in the schema references, stay: that is open.
-  A refusal by the worker was rejected without an attempt, because it would fail the next job whenever the leader knows of no hung call.
-- **Test:** `coordinators/hung_read_retains_instances`. Its `check_static_field` is an expected failure.
-- **Cost:** One volatile read per partition and superstep. The heap budgets count the instances until the call returns.
+- **Fix:** A closed job drops its instances and its class when it is isolated, so the class loader can be collected with its static fields.
+  A running call, an edge function or a thread-local variable can still retain them. While an ended job has a pending storage call, a worker therefore measures its heap before it loads a program.
+  If that does not fit, the worker is evicted until the call returns.
+- **Rejected without a trial:** Sharing the class loader between jobs, which would share their static state.
+- **Tests:** `coordinators/hung_read_retains_instances` and `BlockedIoTest`.
+- **Cost:** One volatile read and two reads of a weak reference per partition and superstep, and a full collection before such an eviction. The heap budgets count the instances until the call returns.

@@ -55,7 +55,7 @@ def upload_program(cluster, directory, source):
     return {"class_name": "Buffered", "jar_location": location, "parameters": {}}
 
 
-def check_next_job(directory, source=SOURCE):
+def check_next_job(directory, source=SOURCE, is_program_retained=False):
     edges, graph = write_edges(directory / "edges.txt"), directory / "nfs/graph"
     with Cluster(directory, worker_count=1) as cluster:
         faults = disk_faults.DiskFaults(cluster, ["w0"])
@@ -86,6 +86,9 @@ def check_next_job(directory, source=SOURCE):
             time.sleep(2)
         next_id = cluster.submit_job(create_run_spec(edges, directory / "next", program=program))
         worker = cluster.processes["w0"]
+        if is_program_retained and not IS_CONTROL:
+            wait_until(lambda: worker.poll() is not None or "an ended job keeps" in cluster.read_log("c0"), 90)
+            faults.remove_rule("w0")
         wait_until(lambda: worker.poll() is not None or cluster.get_job(next_id)["state"] in FINAL_STATES, 90)
         next_job = cluster.get_job(next_id)
         print(describe_job(cluster.get_job(first_id)), describe_job(next_job), cluster.read_log("w0"), sep="\n")
@@ -99,4 +102,11 @@ def check_static_field(directory):
     return check_next_job(directory, SOURCE.replace("private final byte", "private static final byte"))
 
 
-run_cases(check_next_job, check_static_field)
+def check_edge_function(directory):
+    """The function retains its class, so the next job must wait until the call returns."""
+    source = SOURCE.replace("private final byte", "private static final byte")
+    source = source.replace("(Combiner.SUM)", "(Combiner.SUM).withEdgeFunction((value, weight) -> value)")
+    return check_next_job(directory, source, is_program_retained=True)
+
+
+run_cases(check_next_job, check_static_field, check_edge_function)

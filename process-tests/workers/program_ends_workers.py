@@ -1,7 +1,7 @@
 """Checks that a vertex that ends each of its workers fails the job, whichever way it ends the JVM.
 
 Each worker's data directory is hidden from the coordinator by a mount namespace, so only the restarted worker can report
-the cause. In without_restart, the coordinator reads it from that directory. With --control, the vertex ends no worker.
+the cause. Without a restart, the coordinator reads it from that directory. With --control, the vertex ends no worker.
 """
 
 import time
@@ -30,7 +30,8 @@ STATEMENTS = {
     "halt": "Runtime.getRuntime().halt(1);",
     "heap_overflow": "for (var list = new java.util.ArrayList<long[]>(); list.add(new long[1 << 20]); ) {}",
     "native_crash": "MemorySegment.ofAddress(8).reinterpret(8).set(ValueLayout.JAVA_LONG, 0, 1);",
-    "without_restart": "System.exit(1);",
+    "without_restart": "Runtime.getRuntime().halt(1);",
+    "exit_without_restart": "System.exit(1);",
 }
 MOUNT_SCRIPT = 'mount --bind "$1" "$2" && shift 2 && LORVIK_WORKER_JAVA_OPTIONS=-Xmx512m exec "$@"'
 
@@ -45,7 +46,7 @@ class HiddenDirectoryCluster(Cluster):
 
 
 def check_case(name, statement):
-    restarts_workers = name != "without_restart"
+    restarts_workers = not name.endswith("without_restart")
     worker_ids = ["w0", "w1"]
     with HiddenDirectoryCluster() if restarts_workers else Cluster() as cluster:
         cluster.start_workers(worker_ids)

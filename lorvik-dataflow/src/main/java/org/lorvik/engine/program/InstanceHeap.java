@@ -21,6 +21,9 @@ public final class InstanceHeap {
   // The engine's own objects need the rest of a space.
   private static final int MAX_SPACE_PERCENT = 92;
 
+  // The part of the used heap that those limits already reserve for the engine.
+  private static final int ENGINE_HEAP_PERCENT = 5;
+
   private InstanceHeap() {}
 
   /**
@@ -83,6 +86,11 @@ public final class InstanceHeap {
         || getRetainedBytes(heap, worker.getThreadCount()) <= getAvailableBytes(heap, worker);
   }
 
+  /** Like {@link #fitsWorker} beside the live objects of this process. May collect garbage. */
+  public static boolean fitsFreeHeap(ProgramHeap heap, WorkerInfo worker) {
+    return fitsBeside(getUsedBytes(), heap, worker) || fitsBeside(measureLiveBytes(), heap, worker);
+  }
+
   /** Describes why a program does not fit on {@code worker}. */
   public static String describeShortage(ProgramSpec spec, ProgramHeap heap, WorkerInfo worker) {
     return "%s retains %d bytes of heap per instance, so worker %s with %d threads requires %d bytes, but %d bytes are available; use static fields for constants, lower --threads, or raise -Xmx in LORVIK_WORKER_JAVA_OPTIONS"
@@ -93,6 +101,12 @@ public final class InstanceHeap {
             worker.getThreadCount(),
             getRetainedBytes(heap, worker.getThreadCount()),
             getAvailableBytes(heap, worker));
+  }
+
+  private static boolean fitsBeside(long usedBytes, ProgramHeap heap, WorkerInfo worker) {
+    long otherBytes = Math.max(0, usedBytes - worker.getHeapBytes() / 100 * ENGINE_HEAP_PERCENT);
+    return fitsWorker(
+        heap.toBuilder().setSharedBytes(heap.getSharedBytes() + otherBytes).build(), worker);
   }
 
   private static long getAvailableBytes(ProgramHeap heap, WorkerInfo worker) {
@@ -137,6 +151,10 @@ public final class InstanceHeap {
 
   private static long measureLiveBytes() {
     System.gc();
+    return getUsedBytes();
+  }
+
+  private static long getUsedBytes() {
     return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 }

@@ -61,6 +61,10 @@ public final class JarClassLoader extends ClassLoader implements Closeable {
     return threads;
   }
 
+  VerifiedJar getJar() {
+    return jar;
+  }
+
   CallSite getLoopCheck() {
     return loopCheck;
   }

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.api.Parameters;
 import org.lorvik.api.Schema;
 import org.lorvik.api.VertexProgram;
@@ -34,11 +36,16 @@ public final class ProgramClass {
   public static final int MAX_CONSTRUCTOR_SECONDS = 300;
 
   private final ProgramSpec spec;
-  private final Constructor<? extends VertexProgram> constructor;
+  private final WeakReference<ClassLoader> classLoader;
+  private final @Nullable VerifiedJar jar;
+  private volatile @Nullable Constructor<? extends VertexProgram> retainedConstructor;
 
   private ProgramClass(ProgramSpec spec, Constructor<? extends VertexProgram> constructor) {
     this.spec = spec;
-    this.constructor = constructor;
+    this.retainedConstructor = constructor;
+    ClassLoader loader = constructor.getDeclaringClass().getClassLoader();
+    this.classLoader = new WeakReference<>(loader);
+    this.jar = loader instanceof JarClassLoader jarLoader ? jarLoader.getJar() : null;
   }
 
   /** Loads the class in a process that has no data directory. */
@@ -84,21 +91,27 @@ public final class ProgramClass {
 
   /** Aborts a jar's loops and waits within a second after {@code hasJobEnded} becomes true. */
   public void abortOnJobEnd(BooleanSupplier hasJobEnded) {
-    var _ = new ProgramWatchdog(constructor.getDeclaringClass(), hasJobEnded, "the job has ended");
+    var _ =
+        new ProgramWatchdog(getConstructor().getDeclaringClass(), hasJobEnded, "the job has ended");
   }
 
   /** Returns a stack frame of the jar that a thread is running. Thread-safe. */
   public Optional<String> findRunningCall() {
-    return constructor.getDeclaringClass().getClassLoader() instanceof JarClassLoader loader
+    return classLoader.get() instanceof JarClassLoader loader
         ? loader.findRunningCall()
         : Optional.empty();
   }
 
+  /** Lets the class be unloaded with its static fields once no instance is left. Thread-safe. */
+  public void releaseClass() {
+    retainedConstructor = null;
+  }
+
   /** Frees the local copy of the jar, if there is one. No instance may be used afterwards. */
   public void closeJar() {
-    if (constructor.getDeclaringClass().getClassLoader() instanceof JarClassLoader loader) {
+    if (jar != null) {
       try {
-        loader.close();
+        jar.close();
       } catch (IOException exception) {
         throw new UncheckedIOException(exception);
       }
@@ -107,6 +120,7 @@ public final class ProgramClass {
 
   /** Calls the constructor, and checks that it declared an output and read every parameter. */
   public Instance createInstance() {
+    Constructor<? extends VertexProgram> constructor = getConstructor();
     ProgramSchema schema = new ProgramSchema(spec);
     Parameters parameters = new Parameters(spec.getParametersMap());
     String name = spec.getClassName();
@@ -145,5 +159,13 @@ public final class ProgramClass {
     StringWriter trace = new StringWriter();
     cause.printStackTrace(new PrintWriter(trace));
     return new JobFailedException(activity + " threw " + trace.toString().strip(), cause);
+  }
+
+  private Constructor<? extends VertexProgram> getConstructor() {
+    Constructor<? extends VertexProgram> constructor = retainedConstructor;
+    if (constructor == null) {
+      throw new CancellationException();
+    }
+    return constructor;
   }
 }

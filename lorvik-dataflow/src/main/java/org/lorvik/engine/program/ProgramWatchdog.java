@@ -2,6 +2,7 @@ package org.lorvik.engine.program;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.lang.ref.WeakReference;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,7 +23,7 @@ public final class ProgramWatchdog implements AutoCloseable {
     this.condition = condition;
     this.reason = reason;
     if (programClass.getClassLoader() instanceof JarClassLoader loader) {
-      schedulePoll(loader);
+      schedulePoll(new WeakReference<>(loader));
     }
   }
 
@@ -44,11 +45,13 @@ public final class ProgramWatchdog implements AutoCloseable {
     }
   }
 
-  private void schedulePoll(JarClassLoader loader) {
+  /** The next job may need the heap of this one's static fields before the next poll. */
+  private void schedulePoll(WeakReference<JarClassLoader> reference) {
     CompletableFuture.delayedExecutor(1, SECONDS, Runnable::run)
         .execute(
             () -> {
-              if (isClosed) {
+              JarClassLoader loader = reference.get();
+              if (isClosed || loader == null) {
                 return;
               }
               if (!hasAborted && condition.getAsBoolean()) {
@@ -57,7 +60,7 @@ public final class ProgramWatchdog implements AutoCloseable {
               }
               // A program may ignore an interrupt, and block again.
               if (!hasAborted || loader.getThreads().interruptThreads()) {
-                schedulePoll(loader);
+                schedulePoll(reference);
               }
             });
   }

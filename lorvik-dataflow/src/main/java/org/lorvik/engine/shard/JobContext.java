@@ -175,6 +175,7 @@ final class JobContext implements AutoCloseable {
   }
 
   void releaseInstances() {
+    programClass.releaseClass();
     for (PartitionRunner runner : runners) {
       runner.releaseInstance();
     }
@@ -182,6 +183,8 @@ final class JobContext implements AutoCloseable {
 
   @Override
   public void close() {
+    // A blocked background load retains this context.
+    releaseInstances();
     heapRelease.run();
     exchange.close();
     for (PartitionRunner runner : runners) {

@@ -135,6 +135,13 @@ public final class ShardSet implements AutoCloseable {
     retainIdRanges(List.of());
   }
 
+  /** Frees the shards after a failed superstep. The next configuration still reports that. */
+  public void dropUnusableShards() {
+    if (!supersteps.isUsable()) {
+      dropShards();
+    }
+  }
+
   /** Completes a background load whose steps have ended, unless its shard exists already. */
   public void finishLoad(int shardId, Configure configuration) {
     shards.computeIfAbsent(

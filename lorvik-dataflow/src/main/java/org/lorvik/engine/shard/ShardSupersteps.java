@@ -157,6 +157,10 @@ public final class ShardSupersteps {
     return Optional.of(snapshot);
   }
 
+  boolean isUsable() {
+    return permanentFailure == null;
+  }
+
   /** Throws the failure of an earlier delivery or superstep, if there was one. */
   void checkUsable() {
     if (permanentFailure != null) {

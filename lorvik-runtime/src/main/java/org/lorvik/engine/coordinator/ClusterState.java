@@ -182,6 +182,17 @@ final class ClusterState {
                         .containsAll(job.getShardsOf(incarnation)));
   }
 
+  /** Returns, by number, the last epoch in which each unfinished job was reset on a worker. */
+  Map<Long, Long> getResetEpochs(long incarnation) {
+    Map<Long, Long> epochs = new LinkedHashMap<>();
+    for (ReplicatedJob job : unfinishedJobs) {
+      if (job.getData().containsResetEpochs(incarnation)) {
+        epochs.put(job.getData().getNumber(), job.getData().getResetEpochsOrThrow(incarnation));
+      }
+    }
+    return epochs;
+  }
+
   Collection<ReplicatedJob> getJobs() {
     return jobs.values();
   }

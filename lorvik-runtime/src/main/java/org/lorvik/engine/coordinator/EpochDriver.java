@@ -30,6 +30,7 @@ final class EpochDriver {
   private final LeaderContext context;
   private final ClusterState cluster;
   private final Membership membership;
+  private final JobMessages messages;
   private final JobMemory memory;
   private final ShardRevocations revocations;
   private final SpillDiskErrors spillDiskErrors;
@@ -41,6 +42,7 @@ final class EpochDriver {
   private final AccessFailures accessFailures;
   private final ShardExits exits;
   private @Nullable EpochBarrier barrier;
+  // Also true while the reset of a worker is proposed.
   private boolean isEpochProposed;
   private boolean hasJarCopyFailed;
   private boolean isBlockedByJarCopy;
@@ -65,6 +67,7 @@ final class EpochDriver {
     this.context = context;
     this.cluster = cluster;
     this.membership = membership;
+    this.messages = messages;
     this.memory = memory;
     this.accessFailures = new AccessFailures(job, context, membership);
     this.exits = new ShardExits(job, context, membership);
@@ -252,6 +255,7 @@ final class EpochDriver {
    * Takes from {@code worker} what it adopted or preloaded, or all if its overdraft is exhausted.
    */
   private void handleMemoryShortage(EpochBarrier current, WorkerInfo worker, Failure failure) {
+    memory.recordShortage(worker);
     boolean fitsSpillFile = failure.getFitsSpillFile();
     if (fitsSpillFile && memory.getFlags().getNeedsSpillFiles()) {
       return;
@@ -294,9 +298,8 @@ final class EpochDriver {
     } else if (hadAllMemory && !spillDiskErrors.hasError(worker)) {
       job.failJob(failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT) {
-      // A refused allocation leaves the worker's shards unusable. It rejoins without them.
       memory.lowerMemoryLimit(worker, /* revokedBytes= */ Long.MAX_VALUE, /* isSoft= */ false);
-      membership.evictWorker(worker.getIncarnation(), failure.getMessage(), /* hasExited= */ false);
+      discardShards(worker, failure.getMessage());
     } else if (moves.isGainingPartitions(worker)) {
       // The next epoch drops the preloads that exceed the limit.
       memory.lowerMemoryLimit(worker, /* revokedBytes= */ 0, fitsSpillFile);
@@ -307,6 +310,25 @@ final class EpochDriver {
         barrier = null;
       }
     }
+  }
+
+  /** Discards the shards that a refused allocation has left unusable on {@code worker}. */
+  private void discardShards(WorkerInfo worker, String cause) {
+    long incarnation = worker.getIncarnation();
+    if (!memory.hasProtectedShards(worker)) {
+      membership.evictWorker(incarnation, cause, /* hasExited= */ false);
+      return;
+    }
+    // The worker also loses what it has prepared for a move.
+    endEpoch();
+    recoveryReason = cause + "; worker " + worker.getId() + " dropped this job's partitions";
+    isEpochProposed = true;
+    job.proposeCommand(
+        Command.newBuilder().setResetWorker(incarnation),
+        () -> {
+          isEpochProposed = false;
+          membership.sendMessage(incarnation, messages.createResetMessage(incarnation));
+        });
   }
 
   private void advanceBarrier(EpochBarrier current, boolean isPaused) {

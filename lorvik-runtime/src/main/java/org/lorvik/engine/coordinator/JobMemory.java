@@ -13,6 +13,7 @@ import org.lorvik.engine.placement.PartitionSizes;
 import org.lorvik.engine.program.InstanceHeap;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.JobDataOrBuilder;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.MemoryFlags;
 import org.lorvik.engine.proto.ProgramHeap;
@@ -82,6 +83,23 @@ final class JobMemory {
         .filter(other -> !other.equals(job.getReplicated()))
         .mapToLong(other -> other.getMemoryBytesOn(worker.getIncarnation()))
         .sum();
+  }
+
+  /** Records that the job has exceeded the memory of {@code worker}. */
+  void recordShortage(WorkerInfo worker) {
+    if (streamOtherJobsOn(worker).anyMatch(this::isEarlierJob)) {
+      updateFlags(builder -> builder.setHasExceededSharedMemory(true));
+    }
+  }
+
+  /**
+   * Returns whether {@code worker} has partitions of another job that this job's shortage must not
+   * evict. Those of a later job that exceeded its share could keep both jobs paused forever.
+   */
+  boolean hasProtectedShards(WorkerInfo worker) {
+    return streamOtherJobsOn(worker)
+        .anyMatch(
+            other -> isEarlierJob(other) || !other.getMemoryFlags().getHasExceededSharedMemory());
   }
 
   long getOtherJobsBytes() {
@@ -220,6 +238,17 @@ final class JobMemory {
 
   boolean hasLoweredMemoryLimit(WorkerInfo worker) {
     return memoryLimits.containsKey(getWorkerSize(worker));
+  }
+
+  private Stream<JobDataOrBuilder> streamOtherJobsOn(WorkerInfo worker) {
+    return cluster.getStartedJobs().stream()
+        .filter(other -> !other.equals(job.getReplicated()) && !other.getData().hasOutcome())
+        .filter(other -> !other.getShardsOf(worker.getIncarnation()).isEmpty())
+        .map(ReplicatedJob::getData);
+  }
+
+  private boolean isEarlierJob(JobDataOrBuilder other) {
+    return other.getNumber() < job.getData().getNumber();
   }
 
   private WorkerSize getWorkerSize(WorkerInfo worker) {

@@ -31,6 +31,13 @@ final class JobMessages {
         .build();
   }
 
+  CoordinatorMessage createResetMessage(long incarnation) {
+    return createMessage()
+        .setResetJobs(true)
+        .putAllResetEpochs(cluster.getResetEpochs(incarnation))
+        .build();
+  }
+
   Configure.Builder createConfiguration() {
     Configure.Builder configuration =
         Configure.newBuilder()

@@ -107,6 +107,7 @@ final class Registrar {
       membership.attachConnection(incarnation, connectionId);
       long lastEndedJobNumber = cluster.getLastEndedJobNumber();
       reply.addAllUnfinishedJobNumbers(cluster.getUnfinishedNumbersBelow(lastEndedJobNumber));
+      reply.putAllResetEpochs(cluster.getResetEpochs(incarnation));
       reply.setWelcome(
           Welcome.newBuilder()
               .setLastEndedJobNumber(lastEndedJobNumber)

@@ -3,6 +3,7 @@ package org.lorvik.engine.coordinator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.lorvik.engine.checkpoint.PeerChains;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.proto.CheckpointBlock;
@@ -142,6 +143,7 @@ final class ReplicatedJob {
       case START_STAGE -> data.setStage(command.getStartStage());
       case SET_GRAPH -> data.clearStage().setGraph(command.getSetGraph());
       case SET_MEMORY_FLAGS -> data.setMemoryFlags(command.getSetMemoryFlags());
+      case RESET_WORKER -> resetWorker(command.getResetWorker());
       case START_EPOCH -> startEpoch(command.getStartEpoch(), newEpoch, timeMs);
       case APPEND_RECORD -> appendRecord(command.getAppendRecord());
       case ARCHIVE_RECORDS -> history.archiveRecordsBefore(command.getArchiveRecords());
@@ -251,6 +253,23 @@ final class ReplicatedJob {
       data.setState(state);
       addEvent(timeMs, JobEvent.newBuilder().setStateChanged(state));
     }
+  }
+
+  /** Makes the worker's shards lost ones. No worker has the incarnation 0. */
+  private void resetWorker(long incarnation) {
+    UnaryOperator<ShardAssignment> clearOwner =
+        shard ->
+            shard.getIncarnation() == incarnation
+                ? shard.toBuilder().clearIncarnation().build()
+                : shard;
+    List<ShardAssignment> shards = data.getShardsList().stream().map(clearOwner).toList();
+    List<ShardAssignment> recoveringShards =
+        data.getRecoveringShardsList().stream().map(clearOwner).toList();
+    data.clearShards()
+        .addAllShards(shards)
+        .clearRecoveringShards()
+        .addAllRecoveringShards(recoveringShards)
+        .putResetEpochs(incarnation, data.getEpoch());
   }
 
   private void startEpoch(StartEpoch start, long epoch, long timeMs) {

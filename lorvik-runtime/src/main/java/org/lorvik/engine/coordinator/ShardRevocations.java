@@ -94,7 +94,10 @@ final class ShardRevocations {
         .keySet()
         .removeIf(worker -> getShards(worker).stream().anyMatch(this::isRevoked));
     revokedShards.clear();
-    waitingWorkers.keySet().removeIf(worker -> !newShards.containsAll(getShards(worker)));
+    waitingWorkers
+        .keySet()
+        .removeIf(
+            worker -> getShards(worker).isEmpty() || !newShards.containsAll(getShards(worker)));
   }
 
   private void revokeShards(WorkerInfo worker, List<ShardAssignment> shards, boolean isSoft) {

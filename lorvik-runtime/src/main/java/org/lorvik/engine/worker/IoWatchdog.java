@@ -40,6 +40,7 @@ final class IoWatchdog {
   private final Map<String, Long> probeStartMillisByLocation = new HashMap<>();
   private @Nullable BlockingCall stalledCall;
   private long stallId;
+  private volatile boolean hasCallOfEndedJob;
 
   IoWatchdog(Scheduler scheduler, WorkerResources resources) {
     this.scheduler = scheduler;
@@ -56,6 +57,11 @@ final class IoWatchdog {
     return endedJobCalls.contains(stalledCall);
   }
 
+  /** Also counts the calls that are not overdue. Thread-safe. */
+  boolean hasCallOfEndedJob() {
+    return hasCallOfEndedJob;
+  }
+
   /**
    * Returns a call that has exceeded its timeout, and the same one until it returns. Calls age by
    * {@code intervalMillis} instead of by the clock, so a pause of the process does not count.
@@ -67,6 +73,7 @@ final class IoWatchdog {
         replaceBlockedThreads();
       }
     }
+    hasCallOfEndedJob = !endedJobCalls.isEmpty();
     calls.removeAll(abandonedCalls);
     timeouts.updateCalls(calls, intervalMillis);
     if (!calls.contains(stalledCall)) {
@@ -97,6 +104,7 @@ final class IoWatchdog {
   /** Called when a job has ended and no other has work. Replaces the threads blocked in storage. */
   void markEndedJobCalls() {
     markStorageCalls(endedJobCalls);
+    hasCallOfEndedJob = !endedJobCalls.isEmpty();
   }
 
   /** Called when another job gets this worker. Replaces the threads that wait for storage. */

@@ -102,6 +102,11 @@ final class JobChannel {
     return hasReportedMemoryShortage;
   }
 
+  /** Thread-safe. */
+  void markMemoryShortage() {
+    hasReportedMemoryShortage = true;
+  }
+
   /** Exempts the reports of superstep 0 from {@link MessageLimit}. */
   void markFirstSuperstepRedo() {
     redoesFirstSuperstep = true;
@@ -122,7 +127,7 @@ final class JobChannel {
       Failure.Kind failureKind = built.getFailure().getKind();
       if (failureKind == Failure.Kind.MEMORY_LIMIT
           || failureKind == Failure.Kind.MEMORY_OVERDRAFT) {
-        hasReportedMemoryShortage = true;
+        markMemoryShortage();
       }
       network.sendToCoordinator(built);
     }

@@ -2,8 +2,12 @@ package org.lorvik.engine.worker;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.program.ProgramClass;
+import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.ProgramHeap;
 import org.lorvik.engine.proto.ProgramSpec;
 import org.lorvik.storage.Storage;
 import org.slf4j.Logger;
@@ -17,15 +21,33 @@ final class ProgramMonitor implements ProgramClass.Loader {
 
   private final JobChannel channel;
   private final WorkerResources resources;
+  private final BooleanSupplier hasCallOfEndedJob;
+  private volatile ProgramHeap heap = ProgramHeap.getDefaultInstance();
   private volatile @Nullable ProgramClass programClass;
 
-  ProgramMonitor(JobChannel channel, WorkerResources resources) {
+  ProgramMonitor(JobChannel channel, WorkerResources resources, BooleanSupplier hasCallOfEndedJob) {
     this.channel = channel;
     this.resources = resources;
+    this.hasCallOfEndedJob = hasCallOfEndedJob;
+  }
+
+  void setProgramHeap(ProgramHeap newHeap) {
+    heap = newHeap;
   }
 
   @Override
   public ProgramClass loadProgram(ProgramSpec spec, Storage storage) throws IOException {
+    // A blocked call may retain an ended job's program, and a full heap would end this process.
+    if (hasCallOfEndedJob.getAsBoolean()
+        && !heap.equals(ProgramHeap.getDefaultInstance())
+        && !resources.fitsFreeHeap().test(heap)) {
+      channel.markMemoryShortage();
+      String message =
+          "an ended job keeps its memory in a blocked call: %s exceeds the free heap"
+              .formatted(spec.getClassName());
+      throw Failures.reclassifyFailure(
+          Failure.newBuilder().setMessage(message).build(), Failure.Kind.WORKER_FAULT);
+    }
     ProgramClass loaded = resources.programLoader().loadProgram(spec, storage);
     programClass = spec.getJarLocation().isEmpty() ? null : loaded;
     return loaded;

@@ -143,7 +143,9 @@ public final class Worker implements WorkerEvents {
         network.setHeartbeatTimeout(heartbeatTimeoutMillis);
         keepaliveIntervalMillis = message.getWelcome().getKeepaliveIntervalMs();
         endJobs(message.getWelcome().getLastEndedJobNumber(), message, () -> {});
+        jobs.resetJobs(message.getResetEpochsMap());
       }
+      case RESET_JOBS -> jobs.resetJobs(message.getResetEpochsMap());
       case END_JOB -> {
         WorkerMessage reply =
             WorkerMessage.newBuilder()
@@ -211,7 +213,7 @@ public final class Worker implements WorkerEvents {
     TaskSlots taskSlots =
         taskSlotsByJob.computeIfAbsent(
             jobNumber, _ -> new TaskSlots(config.info().getThreadCount()));
-    return new WorkerJob(channel, config, resources, fence, taskSlots);
+    return new WorkerJob(channel, config, resources, fence, taskSlots, watchdog::hasCallOfEndedJob);
   }
 
   private void endJobs(long lastNumber, CoordinatorMessage message, Runnable onStopped) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.PeerBlockStore;
 import org.lorvik.engine.job.Failures;
@@ -47,6 +48,7 @@ final class WorkerJob {
   private final NavigableMap<Integer, SuperstepRecord> uncommittedRecords = new TreeMap<>();
   private volatile List<ShardAssignment> announcedShards = List.of();
   private @Nullable WorkerEpoch epoch;
+  private long firstEpoch = Long.MAX_VALUE;
   private double lastBusyMillis;
 
   WorkerJob(
@@ -54,10 +56,11 @@ final class WorkerJob {
       WorkerConfig config,
       WorkerResources resources,
       EpochFence fence,
-      TaskSlots taskSlots) {
+      TaskSlots taskSlots,
+      BooleanSupplier hasCallOfEndedJob) {
     this.channel = channel;
     this.resources = resources;
-    this.program = new ProgramMonitor(channel, resources);
+    this.program = new ProgramMonitor(channel, resources, hasCallOfEndedJob);
     this.fence = fence;
     this.taskExecutor = new TaskExecutor(channel, resources, taskSlots);
     long budgetBytes = config.logBudgetBytes();
@@ -100,6 +103,11 @@ final class WorkerJob {
     return channel.getJobNumber();
   }
 
+  /** Returns {@link Long#MAX_VALUE} before the first configuration. */
+  long getFirstEpoch() {
+    return firstEpoch;
+  }
+
   /** Returns whether this worker owns no shard. Thread-safe. */
   boolean isIdle() {
     return announcedShards.isEmpty();
@@ -134,6 +142,7 @@ final class WorkerJob {
       if (epoch == null || message.getEpoch() > epoch.getNumber()) {
         dropShards();
       }
+      program.setProgramHeap(message.getPreload().getProgramHeap());
       preloader.requestPreloads(message.getPreload());
     } else if (message.hasReleaseShards()) {
       if (epoch != null && message.getEpoch() > epoch.getNumber() && !isIdle()) {
@@ -196,6 +205,9 @@ final class WorkerJob {
     move.cancelRounds();
     closeEpoch();
     preloader.retainPreloads(List.of());
+    if (hasReportedMemoryShortage()) {
+      executor.runCleanup(shards::dropUnusableShards);
+    }
   }
 
   /** Frees the job's memory and files, and calls back once none of its work is left. */
@@ -273,6 +285,8 @@ final class WorkerJob {
 
   private void startEpoch(CoordinatorMessage message) {
     closeEpoch();
+    firstEpoch = Math.min(firstEpoch, message.getEpoch());
+    program.setProgramHeap(message.getConfigure().getProgramHeap());
     move.startEpoch(message.getConfigure());
     WorkerEpoch newEpoch =
         new WorkerEpoch(createJobScope(), message.getEpoch(), message.getConfigure());

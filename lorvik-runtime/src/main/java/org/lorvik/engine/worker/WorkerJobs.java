@@ -3,6 +3,7 @@ package org.lorvik.engine.worker;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -97,6 +98,14 @@ final class WorkerJobs {
   /** Drops the state of the selected jobs, without marking them as ended. */
   void closeJobs(LongPredicate isSelected) {
     removeJobs(isSelected).forEach(job -> stopJob(job, () -> {}));
+  }
+
+  /** Drops the state of each job that has some from its given epoch or an earlier one. */
+  void resetJobs(Map<Long, Long> epochsByJobNumber) {
+    closeJobs(
+        number ->
+            Objects.requireNonNull(findJob(number)).getFirstEpoch()
+                <= epochsByJobNumber.getOrDefault(number, 0L));
   }
 
   private List<WorkerJob> removeJobs(LongPredicate isSelected) {

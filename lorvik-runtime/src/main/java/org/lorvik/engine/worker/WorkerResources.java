@@ -1,10 +1,12 @@
 package org.lorvik.engine.worker;
 
+import java.util.function.Predicate;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.job.StageRunner;
 import org.lorvik.engine.log.LogDisk;
 import org.lorvik.engine.memory.BufferPool;
 import org.lorvik.engine.program.ProgramClass;
+import org.lorvik.engine.proto.ProgramHeap;
 import org.lorvik.engine.protocol.IoMonitor;
 import org.lorvik.engine.protocol.ShuffleDisk;
 import org.lorvik.storage.Storage;
@@ -20,6 +22,7 @@ public record WorkerResources(
     BufferPool pool,
     ParallelExecutor executor,
     Runnable garbageCollector,
+    Predicate<ProgramHeap> fitsFreeHeap,
     ProgramClass.Loader programLoader) {
   WorkerResources withStorage(Storage newStorage) {
     return new WorkerResources(
@@ -32,6 +35,7 @@ public record WorkerResources(
         pool,
         executor,
         garbageCollector,
+        fitsFreeHeap,
         programLoader);
   }
 

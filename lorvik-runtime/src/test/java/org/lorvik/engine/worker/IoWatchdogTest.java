@@ -65,7 +65,8 @@ class IoWatchdogTest {
         new IoWatchdog(
             createProxy(
                 Scheduler.class, (_, _, arguments) -> blockedThreadCounts.add(arguments[0])),
-            new WorkerResources(null, null, null, null, monitor, null, null, null, null, null));
+            new WorkerResources(
+                null, null, null, null, monitor, null, null, null, null, null, null));
     try (BlockingCall call = BlockingCall.startRead("file:/graph/edges", 0, 1)) {
       calls.add(call);
       watchdog.markPreviousJobCalls();
@@ -106,7 +107,8 @@ class IoWatchdogTest {
                 method.getName().equals("submitWork") ? ((Callable<?>) arguments[1]).call() : 0L);
     new IoWatchdog(
             scheduler,
-            new WorkerResources(storage, null, null, null, null, null, null, null, null, null))
+            new WorkerResources(
+                storage, null, null, null, null, null, null, null, null, null, null))
         .probeLocation(stall.build(), () -> {});
   }
 

@@ -34,6 +34,7 @@ class WorkerTest {
               new BufferPool(),
               null,
               () -> calls.add("gc"),
+              null,
               null));
 
   @Test

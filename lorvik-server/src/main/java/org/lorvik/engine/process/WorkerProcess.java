@@ -193,6 +193,7 @@ public final class WorkerProcess implements AutoCloseable {
                 bufferPool,
                 computeThreads,
                 new IdleCollector(network::getHeartbeatTimeoutMillis)::collectGarbage,
+                heap -> InstanceHeap.fitsFreeHeap(heap, info),
                 (spec, jobStorage) ->
                     ProgramClass.load(spec, jobStorage, directory, EventThread::haltProcess)));
     eventThread.execute(worker::start);

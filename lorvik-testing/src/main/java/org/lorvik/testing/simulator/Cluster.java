@@ -69,6 +69,9 @@ final class Cluster {
   /** The heap that every program is measured to retain on a worker. */
   long programHeapBytes;
 
+  /** The simulation lasts until this time even if its jobs end earlier. */
+  long minEndTime;
+
   /** The limit for all slow computations after the last fault, which ends a livelock. */
   long maxSlowWorkDuration;
 
@@ -201,6 +204,7 @@ final class Cluster {
         || command.hasArchiveRecords()
         || command.hasStartLinkQuarantine()
         || command.hasEndLinkQuarantine()
+        || command.hasResetWorker()
         || command.hasActivateJob()) {
       countEvent(command.getTypeCase().name());
     }

@@ -156,6 +156,8 @@ final class ComputeHistory {
       observeEpoch(command.getStartEpoch());
     } else if (command.hasRemoveWorker()) {
       shards.stream().filter(this::isLost).forEach(this::markRecovering);
+    } else if (command.hasResetWorker()) {
+      observeReset(command.getResetWorker());
     }
   }
 
@@ -203,6 +205,22 @@ final class ComputeHistory {
         Comparator.comparingInt(JobResult.Call::superstep)
             .thenComparingLong(JobResult.Call::vertexId)
             .thenComparingLong(JobResult.Call::runIndex));
+  }
+
+  private void observeReset(long incarnation) {
+    checkThat(
+        cluster.getEventCount("exhausted overdraft") > 0,
+        Invariant.CONFINED_RECOVERY,
+        () -> "a job was reset on a worker with enough memory");
+    shards = new ArrayList<>(shards);
+    for (int index = 0; index < shards.size(); index++) {
+      ShardAssignment shard = shards.get(index);
+      if (shard.getIncarnation() == incarnation) {
+        markRecovering(shard);
+        revocationEpochs.put(shard, cluster.log.getLastEpoch() + 1);
+        shards.set(index, shard.toBuilder().clearIncarnation().build());
+      }
+    }
   }
 
   private void observeEpoch(StartEpoch start) {

@@ -29,6 +29,11 @@ final class FaultInjector {
     return endTime;
   }
 
+  /** Delays the timeout within which the jobs must end, as a drawn fault does. */
+  void extendEndTime(long duration) {
+    endTime = Math.max(endTime, queue.getTime() + duration);
+  }
+
   void stopFaults() {
     remainingCount = 0;
   }

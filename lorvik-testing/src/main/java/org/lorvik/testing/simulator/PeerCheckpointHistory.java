@@ -24,6 +24,7 @@ final class PeerCheckpointHistory {
   private Set<Long> holders = Set.of();
   // The workers that partitions have moved to since the peer checkpoint.
   private final Set<Long> receivers = new HashSet<>();
+  private final Set<Long> resetWorkers = new HashSet<>();
   private int superstep = -1;
   private int storageSuperstep = -1;
   private long epoch;
@@ -40,6 +41,9 @@ final class PeerCheckpointHistory {
       superstep = command.getCommitPeerCheckpoint().getSuperstep();
       holders = collectOwners(shards);
       receivers.clear();
+      resetWorkers.clear();
+    } else if (command.hasResetWorker()) {
+      resetWorkers.add(command.getResetWorker());
     } else if (command.hasCompleteRecovery()) {
       cluster.countEvent("completed recovery");
       restoredShards.clear();
@@ -90,7 +94,11 @@ final class PeerCheckpointHistory {
     long lossCount =
         Stream.concat(holders.stream(), receivers.stream())
             .distinct()
-            .filter(worker -> !owners.contains(worker) || hasDamagedCopy(worker))
+            .filter(
+                worker ->
+                    !owners.contains(worker)
+                        || resetWorkers.contains(worker)
+                        || hasDamagedCopy(worker))
             .count();
     checkThat(
         lossCount > Math.min(TOLERATED_LOSS_COUNT, holders.size() - 1)

@@ -119,7 +119,7 @@ final class Simulation {
     cluster.storage.delayedRequests.checkRequests(cluster.storage.files.listAllFiles());
     CoordinatorNode leader;
     while ((leader = cluster.log.findLeader()) == null
-        || queue.getTime() < cluster.faults.getEndTime()) {
+        || queue.getTime() < Math.max(cluster.faults.getEndTime(), cluster.minEndTime)) {
       runEvent();
     }
     for (ObservedJob job : cluster.jobs) {

@@ -68,6 +68,8 @@ final class WorkerNode implements WorkerNetwork {
   /** Its program ends the process, not a fault. */
   boolean isExitInternal;
 
+  boolean isHeapFull;
+
   WorkerNode(Cluster cluster, int host, @Nullable ProcessExit previousExit) {
     this.startTicks = cluster.queue.getTime();
     this.cluster = cluster;
@@ -103,6 +105,7 @@ final class WorkerNode implements WorkerNetwork {
                 pool,
                 ParallelExecutor.create(1),
                 () -> {},
+                _ -> !isHeapFull,
                 ProgramClass::load));
     worker.start();
     scheduleConnection();

@@ -67,6 +67,7 @@ class BlockedIoTest {
   private final List<JobStatus> statuses = new ArrayList<>();
   private long faultSeconds = DURATION / SECOND;
   private int lastMemberCount;
+  private List<JobState> lastJobStates = List.of();
   private Scenario.JobPlan secondJob = JOB.withMinWorkers(3);
 
   @ParameterizedTest
@@ -275,6 +276,22 @@ class BlockedIoTest {
   }
 
   @Test
+  void fullHeapBehindCallOfEndedJobEvictsOnlyItsWorker() {
+    Cluster result =
+        runFault(
+            JOB.withMinWorkers(3),
+            Work.SUPERSTEP,
+            cluster -> {
+              var _ = blockReadBeyondFirstJob(cluster);
+              cluster.workers.forEach(worker -> worker.isHeapFull = true);
+              cluster.programHeapBytes = WorkerNode.HEAP_BYTES / 2;
+              cluster.expectedEvictionCause = "an ended job keeps its memory";
+            });
+    assertThat(result.getEventCount("expected eviction")).isOne();
+    assertThat(lastMemberCount).isEqualTo(2);
+  }
+
+  @Test
   void callOfEndedJobEvictsNoWorker() {
     secondJob = JOB;
     Cluster result = runFaultAfterEndedJob(cluster -> blockLastWorker(cluster, 60 * SECOND));
@@ -302,12 +319,12 @@ class BlockedIoTest {
         runFaultAfterEndedJob(
             cluster -> cluster.workers.getFirst().process.pauseProcess(20 * SECOND));
     assertThat(result.evictionCauses).hasSize(1);
-    assertThat(result.queue.getTime()).isLessThan(DURATION);
+    assertThat(lastMemberCount).isEqualTo(3);
+    // The read has not returned by then.
+    assertThat(lastJobStates).containsExactly(JobState.COMPLETED, JobState.COMPLETED);
   }
 
   private Cluster runFaultAfterEndedJob(Consumer<Cluster> fault) {
-    // Both jobs complete before the read returns.
-    faultSeconds = 30;
     return runFault(
         JOB.withMinWorkers(3),
         Work.SUPERSTEP,
@@ -511,6 +528,7 @@ class BlockedIoTest {
   }
 
   private void scheduleSamples(Cluster cluster) {
+    cluster.minEndTime = cluster.queue.getTime() + faultSeconds * SECOND;
     for (long delay = 0; delay < faultSeconds * SECOND; delay += SECOND) {
       cluster.queue.scheduleEvent(
           delay,
@@ -521,6 +539,10 @@ class BlockedIoTest {
                     .findAny()
                     .orElseThrow());
             lastMemberCount = cluster.members.size();
+            lastJobStates =
+                getLeader(cluster).coordinator.listJobs().stream()
+                    .map(JobStatus::getState)
+                    .toList();
           });
     }
   }

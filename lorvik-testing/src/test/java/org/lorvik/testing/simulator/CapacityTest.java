@@ -329,10 +329,13 @@ class CapacityTest {
   }
 
   private static void reportOverdraft(Cluster cluster, Failure.Builder failure) {
-    WorkerNode worker = cluster.workers.getFirst();
+    reportOverdraft(cluster.workers.getFirst(), 1, failure);
+  }
+
+  static void reportOverdraft(WorkerNode worker, long jobNumber, Failure.Builder failure) {
     worker.sendToCoordinator(
         WorkerMessage.newBuilder()
-            .setJobNumber(1)
+            .setJobNumber(jobNumber)
             .setEpoch(worker.process.epoch)
             .setFailure(failure.setKind(Failure.Kind.MEMORY_OVERDRAFT))
             .build());

@@ -11,11 +11,15 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.coordinator.Coordinator;
+import org.lorvik.engine.job.MemoryLimitException;
+import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
@@ -207,6 +211,96 @@ class PausedJobTest {
   }
 
   @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void refusedAllocationEvictsNoOwnerOfPausedJob(int seed) {
+    Cluster cluster =
+        runJobs(
+            seed,
+            createScenario(LARGE_JOB.withMinWorkers(3), SMALL_JOB),
+            each -> each.peerCheckpointInterval = seed % 2,
+            KILL_WORKER,
+            new Step(
+                each -> getStatus(each, 1).getSuperstep() >= seed % 5,
+                each -> {
+                  refuseAllocations(each, 1);
+                  // Either fault may lose the leader's message.
+                  runAfterReset(
+                      each,
+                      switch (seed % 3) {
+                        case 0 -> each.log::electLeader;
+                        case 1 -> () -> each.workers.forEach(WorkerNode::resetConnection);
+                        default -> () -> {};
+                      });
+                }),
+            // A repeated reset must keep the new shards.
+            new Step(
+                each -> getStatus(each, 1).getSuperstep() >= 8, each -> each.log.electLeader()),
+            ADD_WORKER_AFTER_SMALL_JOB);
+    assertThat(cluster.eventCounts)
+        .containsEntry("COMPLETED", 2)
+        .containsEntry("RESET_WORKER", 1)
+        .doesNotContainKey("revoked shard");
+    assertThat(cluster.evictionCauses).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumedJobEvictsOnlyOwnerOfLaterJobThatExceededMemory(boolean hasExceededMemory) {
+    Cluster cluster =
+        runJobs(
+            0,
+            createScenario(LARGE_JOB.withMinWorkers(3), SMALL_JOB),
+            _ -> {},
+            KILL_WORKER,
+            new Step(
+                PausedJobTest::isSecondJobRunning,
+                each -> {
+                  if (hasExceededMemory) {
+                    CapacityTest.reportOverdraft(
+                        each.workers.get(1), 2, Failure.newBuilder().setFitsSpillFile(true));
+                  }
+                }),
+            new Step(
+                each -> getStatus(each, 1).getSuperstep() >= 4,
+                each -> {
+                  // The drain activates the first job.
+                  var _ = getLeader(each).drainWorker(each.workers.getLast().getId());
+                }),
+            new Step(
+                each -> getStatus(each, 0).getIsActive(),
+                each -> {
+                  assertThat(getStatus(each, 1).getState()).isIn(JobState.RUNNING, JobState.PAUSED);
+                  WorkerNode worker = each.workers.get(1);
+                  long lastEpoch = each.log.getLastEpoch();
+                  refuseAllocations(
+                      each,
+                      1,
+                      caller -> caller.equals(worker) && worker.process.workEpoch > lastEpoch);
+                }),
+            new Step(each -> each.getEventCount("exhausted overdraft") > 0, Cluster::addWorker));
+    assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2);
+    assertThat(cluster.evictionCauses).hasSize(hasExceededMemory ? 2 : 1);
+  }
+
+  @Test
+  void jobWhoseAllocationsKeepFailingWaitsForPausedJob() {
+    Cluster cluster =
+        runJobs(
+            LARGE_JOB.withMinWorkers(3),
+            SMALL_JOB,
+            KILL_WORKER,
+            new Step(PausedJobTest::isSecondJobRunning, each -> refuseAllocations(each, 1000)),
+            new Step(
+                each -> getStatus(each, 1).getLacksMemory(),
+                each -> {
+                  each.computeListener = _ -> {};
+                  each.addWorker();
+                }));
+    assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2);
+    assertThat(cluster.evictionCauses).hasSize(1);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"mem:/output-0", "mem:/output-[0]/part-*"})
   void jobDoesNotOvertakeTheWriterOfItsInput(String input) {
     JobSpec.Builder reader = JobSpec.newBuilder().setOutputLocation("mem:/output-2");
@@ -240,13 +334,16 @@ class PausedJobTest {
         Simulation.getReferenceResult(LARGE_WORKLOAD).partitionMemoryBytes().stream()
             .mapToLong(size -> size)
             .sum();
-    Scenario scenario =
-        Scenario.createWithoutFaults(3, 10 * MILLISECOND, Scenario.AMPLE_LOG_BYTES, first, second)
-            .withWorkerMemory(graphBytes * 48 / 100);
+    return runJobs(
+        0, createScenario(first, second).withWorkerMemory(graphBytes * 48 / 100), setup, steps);
+  }
+
+  private static Cluster runJobs(
+      int seed, Scenario scenario, Consumer<Cluster> setup, Step... steps) {
     Queue<Step> remainingSteps = new ArrayDeque<>(List.of(steps));
     Cluster cluster =
         Simulation.runScenario(
-            new EventQueue(0, false),
+            new EventQueue(seed, false),
             scenario,
             each -> {
               each.submitsInOrder = true;
@@ -255,6 +352,25 @@ class PausedJobTest {
             });
     assertThat(remainingSteps).isEmpty();
     return cluster;
+  }
+
+  private static Scenario createScenario(Scenario.JobPlan first, Scenario.JobPlan second) {
+    return Scenario.createWithoutFaults(
+        3, 10 * MILLISECOND, Scenario.AMPLE_LOG_BYTES, first, second);
+  }
+
+  static IntStream streamSeeds() {
+    return IntStream.range(0, 60);
+  }
+
+  private static void runAfterReset(Cluster cluster, Runnable action) {
+    cluster.eventListener =
+        () -> {
+          if (cluster.getEventCount("RESET_WORKER") > 0) {
+            cluster.eventListener = () -> {};
+            action.run();
+          }
+        };
   }
 
   private static void runSteps(Cluster cluster, Queue<Step> steps) {
@@ -266,6 +382,23 @@ class PausedJobTest {
     if (!steps.isEmpty()) {
       cluster.queue.scheduleEvent(MILLISECOND, () -> runSteps(cluster, steps));
     }
+  }
+
+  private static void refuseAllocations(Cluster cluster, int totalCount) {
+    refuseAllocations(cluster, totalCount, _ -> true);
+  }
+
+  private static void refuseAllocations(
+      Cluster cluster, int totalCount, Predicate<WorkerNode> isSelected) {
+    cluster.computeListener =
+        _ -> {
+          if (isSelected.test(cluster.getComputingWorker())
+              && cluster.getEventCount("exhausted overdraft") < totalCount) {
+            cluster.countEvent("exhausted overdraft");
+            cluster.countEvent(Fault.FAIL_ALLOCATION.name());
+            throw new MemoryLimitException("not enough memory: simulated");
+          }
+        };
   }
 
   private static void killIdleWorker(Cluster cluster) {

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -96,7 +98,10 @@ class RepeatedExitsTest {
                 cluster.taskListener =
                     _ -> {
                       WorkerNode worker = cluster.getComputingWorker();
-                      if (cluster.queue.getTime() < 80 * SECOND) {
+                      if (cluster.getEventCount("worker exit") < 4 * FAULT_COUNT) {
+                        // This kill lasts for its backoff: 0, 0, 3, 9, 18 s, and so on.
+                        long exitCount = cluster.getEventCount("worker exit");
+                        cluster.faults.extendEndTime(3 * SECOND * exitCount * (exitCount - 1) / 2);
                         cluster.queue.scheduleEvent(0, () -> restartWorker(cluster, worker));
                       }
                     });
@@ -104,18 +109,26 @@ class RepeatedExitsTest {
   }
 
   @Test
-  void exitsOfUnknownCauseDoubleTheBackoff() {
+  void exitsOfUnknownCauseDoubleTheBackoffOnce() {
     List<Long> exitTimes = new ArrayList<>();
     Cluster result =
         runWithFaults(
-            7,
+            FAULT_COUNT,
             0,
             (cluster, owner) -> {
               exitTimes.add(cluster.queue.getTime());
               replaceWorker(cluster, owner);
             });
     assertThat(result.eventCounts).containsKeys("PAUSED after repeated exits", "COMPLETED");
-    assertThat(exitTimes.get(6) - exitTimes.get(5)).isGreaterThan(120 * SECOND);
+    long[] intervals =
+        IntStream.range(1, FAULT_COUNT)
+            .mapToLong(index -> exitTimes.get(index) - exitTimes.get(index - 1))
+            .toArray();
+    // The first interval is a recovery without a backoff.
+    assertThat(
+            LongStream.of(intervals)
+                .map(interval -> Math.round((double) (interval - intervals[0]) / SECOND)))
+        .containsExactly(0L, 0L, 3L, 9L, 60L, 120L, 120L, 120L, 120L);
   }
 
   @ParameterizedTest
