@@ -40,7 +40,12 @@ def check_promise(is_control):
             lambda: cluster.get_status(second_id)["state"] in ("PAUSED", *FINAL_STATES), 180, "the second job's end"
         )
         cluster.print_events(second_id)
-        losses = [event["worker"] for event in cluster.get_events(first_id, "worker_lost") if event["worker"] != "w2"]
+        paused_superstep = cluster.get_status(first_id)["superstep"]
+        cluster.start_worker("w3")
+        cluster.wait_for_superstep(first_id, paused_superstep + 5)
+        # The second job may evict w3 before the first has partitions there.
+        events = [event for event in cluster.get_events(first_id, "worker_lost") if event["worker"] != "w2"]
+        losses = [event["worker"] for event in events if event["worker"] != "w3" or event["partitions"]]
         return [f"the paused job lost the healthy workers {losses}"] if losses else []
 
 

@@ -329,15 +329,15 @@ class CapacityTest {
   }
 
   private static void reportOverdraft(Cluster cluster, Failure.Builder failure) {
-    reportOverdraft(cluster.workers.getFirst(), 1, failure);
+    reportFailure(cluster.workers.getFirst(), 1, failure.setKind(Failure.Kind.MEMORY_OVERDRAFT));
   }
 
-  static void reportOverdraft(WorkerNode worker, long jobNumber, Failure.Builder failure) {
+  static void reportFailure(WorkerNode worker, long jobNumber, Failure.Builder failure) {
     worker.sendToCoordinator(
         WorkerMessage.newBuilder()
             .setJobNumber(jobNumber)
             .setEpoch(worker.process.epoch)
-            .setFailure(failure.setKind(Failure.Kind.MEMORY_OVERDRAFT))
+            .setFailure(failure)
             .build());
   }
 

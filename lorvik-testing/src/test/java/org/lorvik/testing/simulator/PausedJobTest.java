@@ -256,8 +256,12 @@ class PausedJobTest {
                 PausedJobTest::isSecondJobRunning,
                 each -> {
                   if (hasExceededMemory) {
-                    CapacityTest.reportOverdraft(
-                        each.workers.get(1), 2, Failure.newBuilder().setFitsSpillFile(true));
+                    CapacityTest.reportFailure(
+                        each.workers.get(1),
+                        2,
+                        Failure.newBuilder()
+                            .setKind(Failure.Kind.MEMORY_OVERDRAFT)
+                            .setFitsSpillFile(true));
                   }
                 }),
             new Step(
@@ -267,18 +271,22 @@ class PausedJobTest {
                   var _ = getLeader(each).drainWorker(each.workers.getLast().getId());
                 }),
             new Step(
-                each -> getStatus(each, 0).getIsActive(),
+                each ->
+                    each.workers.get(1).process.epoch
+                        > getLeader(each).takeSnapshot().getJobs(1).getEpoch(),
                 each -> {
-                  assertThat(getStatus(each, 1).getState()).isIn(JobState.RUNNING, JobState.PAUSED);
-                  WorkerNode worker = each.workers.get(1);
-                  long lastEpoch = each.log.getLastEpoch();
-                  refuseAllocations(
-                      each,
+                  assertThat(getStatus(each, 1).getState()).isEqualTo(JobState.PAUSED);
+                  countRefusal(each);
+                  CapacityTest.reportFailure(
+                      each.workers.get(1),
                       1,
-                      caller -> caller.equals(worker) && worker.process.workEpoch > lastEpoch);
-                }),
-            new Step(each -> each.getEventCount("exhausted overdraft") > 0, Cluster::addWorker));
+                      Failure.newBuilder()
+                          .setKind(Failure.Kind.MEMORY_LIMIT)
+                          .setMessage("not enough memory: simulated"));
+                  each.addWorker();
+                }));
     assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2);
+    assertThat(cluster.getEventCount("RESET_WORKER")).isEqualTo(hasExceededMemory ? 0 : 1);
     assertThat(cluster.evictionCauses).hasSize(hasExceededMemory ? 2 : 1);
   }
 
@@ -385,20 +393,18 @@ class PausedJobTest {
   }
 
   private static void refuseAllocations(Cluster cluster, int totalCount) {
-    refuseAllocations(cluster, totalCount, _ -> true);
-  }
-
-  private static void refuseAllocations(
-      Cluster cluster, int totalCount, Predicate<WorkerNode> isSelected) {
     cluster.computeListener =
         _ -> {
-          if (isSelected.test(cluster.getComputingWorker())
-              && cluster.getEventCount("exhausted overdraft") < totalCount) {
-            cluster.countEvent("exhausted overdraft");
-            cluster.countEvent(Fault.FAIL_ALLOCATION.name());
+          if (cluster.getEventCount("exhausted overdraft") < totalCount) {
+            countRefusal(cluster);
             throw new MemoryLimitException("not enough memory: simulated");
           }
         };
+  }
+
+  private static void countRefusal(Cluster cluster) {
+    cluster.countEvent("exhausted overdraft");
+    cluster.countEvent(Fault.FAIL_ALLOCATION.name());
   }
 
   private static void killIdleWorker(Cluster cluster) {
