@@ -120,20 +120,23 @@ public final class BufferPool {
     freeAddressesByCapacity.clear();
   }
 
-  /** Synchronized, so that no other request takes the memory between the check and its use. */
   private synchronized NativeBuffer allocateBuffer(long capacity, long size) {
-    MemoryOverdraft overdraft = MemoryOverdraft.getEnabled();
-    long requiredBytes =
-        capacity + (spillFile == null ? 0 : NativeAllocator.getLimitBytes() / RESERVE_DIVISOR);
-    if (!NativeAllocator.canAllocateBytes(requiredBytes)) {
+    long limitBytes = NativeAllocator.getLimitBytes();
+    long reserveBytes = spillFile == null ? 0 : limitBytes / RESERVE_DIVISOR;
+    long address = NativeAllocator.tryAllocateBytes(capacity, limitBytes - reserveBytes);
+    if (address == 0) {
       // Buffers of other sizes must not fail a job.
       freeUnusedMemory();
-      if (OptionalAllocations.isActive() && !NativeAllocator.canAllocateBytes(requiredBytes)) {
+      address = NativeAllocator.tryAllocateBytes(capacity, limitBytes - reserveBytes);
+    }
+    if (address == 0) {
+      if (OptionalAllocations.isActive()) {
         throw NativeAllocator.createException(
-            NativeAllocator.getAllocatedBytes() + requiredBytes, NativeAllocator.getLimitBytes());
+            NativeAllocator.getAllocatedBytes() + capacity + reserveBytes, limitBytes);
       }
-      if (spillFile != null && !NativeAllocator.canAllocateBytes(requiredBytes)) {
-        long address =
+      MemoryOverdraft overdraft = MemoryOverdraft.getEnabled();
+      if (spillFile != null) {
+        address =
             overdraft == null
                 ? spillFile.acquireBlock(capacity)
                 : overdraft.trySpillBlock(spillFile, capacity);
@@ -141,11 +144,11 @@ public final class BufferPool {
           return markSpilled(new NativeBuffer(address, capacity, size, recycler));
         }
       }
+      address =
+          overdraft == null
+              ? NativeAllocator.allocateBytes(capacity)
+              : overdraft.allocateBytes(capacity);
     }
-    long address =
-        overdraft == null || OptionalAllocations.isActive()
-            ? NativeAllocator.allocateBytes(capacity)
-            : overdraft.allocateBytes(capacity);
     memoryBytes.addAndGet(capacity);
     return new NativeBuffer(address, capacity, size, recycler);
   }

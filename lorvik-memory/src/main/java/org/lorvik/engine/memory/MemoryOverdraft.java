@@ -57,8 +57,12 @@ public final class MemoryOverdraft {
   NativeBuffer allocateLongLived(long size) {
     synchronized (pool) {
       pool.freeUnusedMemory();
+      long memoryAddress = NativeAllocator.tryAllocateBytes(size, NativeAllocator.getLimitBytes());
+      if (memoryAddress != 0) {
+        return new NativeBuffer(memoryAddress, size, size, null);
+      }
       SpillFile file = pool.getSpillFile();
-      if (file != null && !NativeAllocator.canAllocateBytes(size)) {
+      if (file != null) {
         long requiredBytes =
             NativeAllocator.getAllocatedBytes()
                 - pool.getMemoryBytes()

@@ -57,8 +57,8 @@ public final class NativeAllocator {
     return limitBytes;
   }
 
-  static boolean canAllocateBytes(long size) {
-    return size <= limitBytes - ALLOCATED_BYTES.get();
+  private static boolean canAllocateBytes(long size, long limit) {
+    return size <= limit - ALLOCATED_BYTES.get();
   }
 
   /**
@@ -66,7 +66,7 @@ public final class NativeAllocator {
    * closed.
    */
   public static Closeable reserveBytes(long size, String purpose) {
-    if (!canAllocateBytes(size)) {
+    if (!canAllocateBytes(size, limitBytes)) {
       BufferPool.trimProcessPool();
     }
     try {
@@ -86,6 +86,16 @@ public final class NativeAllocator {
       throw createException(usedBytes + size, limit, size);
     }
     return usedBytes;
+  }
+
+  /** Like {@link #allocateBytes(long, long)}, but returns 0 for a refusal. */
+  static long tryAllocateBytes(long size, long limit) {
+    try {
+      return canAllocateBytes(size, limit) ? allocateBytes(size, limit) : 0;
+    } catch (MemoryLimitException _) {
+      // Another thread has taken the memory since the check.
+      return 0;
+    }
   }
 
   static long allocateBytes(long size) {

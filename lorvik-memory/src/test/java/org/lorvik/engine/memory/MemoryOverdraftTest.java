@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -139,6 +140,30 @@ class MemoryOverdraftTest {
     }
 
     assertThat(reportCount).hasValue(0);
+  }
+
+  @Test
+  void concurrentLongLivedBuffersSpillWithoutRefusal() throws InterruptedException {
+    int threadCount = 4;
+    AtomicInteger refusalCount = new AtomicInteger();
+    pool = new BufferPool(directory.resolve("spill"), MIB, () -> {});
+    NativeAllocator.setLimitBytes(initialBytes + 1024);
+    MemoryOverdraft.setEnabled(
+        new MemoryOverdraft(pool, _ -> refusalCount.incrementAndGet(), _ -> {}));
+    Runnable allocations =
+        () -> {
+          for (int round = 0; round < 100_000; round++) {
+            NativeBuffer.allocate(1024).close();
+          }
+        };
+
+    try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
+      assertThat(
+              threads.invokeAll(Collections.nCopies(threadCount, Executors.callable(allocations))))
+          .allMatch(result -> result.state() == Future.State.SUCCESS);
+    }
+
+    assertThat(refusalCount).hasValue(0);
   }
 
   private void enableOverdraft(String spillName) {

@@ -77,7 +77,7 @@ final class EpochDriver {
         new EpochFactory(
             job, context, cluster, membership, messages, memory, hostSpeeds, revocations);
     this.records = factory.createRecordSequence(master);
-    this.moves = factory.createMoveScheduler();
+    this.moves = factory.createMoveScheduler(this::relaxMemoryLimits);
     this.speculativeLoads = new SpeculativeLoads(job, cluster, membership, messages, memory);
   }
 
@@ -148,7 +148,7 @@ final class EpochDriver {
     // Only another epoch can show that the disks have space again.
     isBlockedByJarCopy = false;
     barrier = null;
-    moves = factory.createMoveScheduler();
+    moves = factory.createMoveScheduler(this::relaxMemoryLimits);
   }
 
   void handleMessage(WorkerInfo worker, WorkerMessage message) {
@@ -295,7 +295,9 @@ final class EpochDriver {
       membership.quarantineWorker(
           worker.getIncarnation(),
           "an ended job keeps its memory in a blocked call: " + failure.getMessage());
-    } else if (hadAllMemory && !spillDiskErrors.hasError(worker)) {
+    } else if (hadAllMemory
+        && !spillDiskErrors.hasError(worker)
+        && !memory.hasSmallSpillBudget(worker)) {
       job.failJob(failure.getMessage());
     } else if (failure.getKind() == Failure.Kind.MEMORY_LIMIT) {
       memory.lowerMemoryLimit(worker, /* revokedBytes= */ Long.MAX_VALUE, /* isSoft= */ false);
@@ -380,8 +382,7 @@ final class EpochDriver {
             || (hasLostShard
                 && job.getRun().getRecoveryStrategy() == RecoveryStrategy.GLOBAL_ROLLBACK);
     ShardPlanner.Plan plan = factory.createPlanner().planRecovery(restoresAll);
-    if (plan.shards().isEmpty() && memory.hasSoftLimits()) {
-      revocations.acceptSpillFiles();
+    if (plan.shards().isEmpty() && relaxMemoryLimits()) {
       plan = factory.createPlanner().planRecovery(restoresAll);
     }
     if (plan.shards().isEmpty()) {
@@ -391,7 +392,6 @@ final class EpochDriver {
         job.failJob(plan.failureReason());
       } else {
         memory.pauseForMemory(spillDiskErrors.appendError(plan.failureReason()));
-        spillDiskErrors.scheduleRetry(job);
       }
       return;
     }
@@ -425,6 +425,16 @@ final class EpochDriver {
     proposeEpoch(start);
     damagedCheckpoint = "";
     peerCheckpointError = "";
+  }
+
+  /** Called if a recovery or a drain has no placement. Returns whether a limit rose at once. */
+  private boolean relaxMemoryLimits() {
+    spillDiskErrors.scheduleRetry(job);
+    if (!memory.hasSoftLimits()) {
+      return false;
+    }
+    revocations.acceptSpillFiles();
+    return true;
   }
 
   private void discardUnusablePeerCheckpoint(StartEpoch.Builder start) {

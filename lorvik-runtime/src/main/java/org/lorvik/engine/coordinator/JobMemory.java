@@ -25,8 +25,8 @@ final class JobMemory {
   // One job's program instances, or one of its readers, may take 85% of a worker's heap.
   private static final int CONCURRENT_PROGRAMS_HEAP_DIVISOR = 8;
 
-  /** The same for a worker's next incarnation, unless that has more or less memory for the job. */
-  private record WorkerSize(String id, long memoryBytes) {}
+  /** The same for a worker's next incarnation, unless that has other resources for the job. */
+  private record WorkerSize(String id, long memoryBytes, long logBudgetBytes) {}
 
   private final ActiveJob job;
   private final ClusterState cluster;
@@ -178,6 +178,15 @@ final class JobMemory {
         || isHeldByOtherJobs();
   }
 
+  /**
+   * Returns whether another worker may spill over twice as much as {@code worker}. A default budget
+   * is that small if the disk was nearly full when the process started.
+   */
+  boolean hasSmallSpillBudget(WorkerInfo worker) {
+    return membership.getUsableWorkers().stream()
+        .anyMatch(other -> other.getLogBudgetBytes() / 2 > worker.getLogBudgetBytes());
+  }
+
   /** Returns whether the graph's estimated size exceeds what the cluster has ever had. */
   boolean exceedsPeakCapacity() {
     int partitionCount = job.getData().getGraph().getPartitionCostsCount();
@@ -252,7 +261,7 @@ final class JobMemory {
   }
 
   private WorkerSize getWorkerSize(WorkerInfo worker) {
-    return new WorkerSize(worker.getId(), getAvailableBytes(worker));
+    return new WorkerSize(worker.getId(), getAvailableBytes(worker), worker.getLogBudgetBytes());
   }
 
   /** Returns a number that grows whenever memory may have become available. */

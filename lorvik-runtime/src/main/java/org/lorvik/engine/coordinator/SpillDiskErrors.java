@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.WorkerInfo;
 
-/** Retries a paused job on the workers whose disks could not extend their spill files. */
+/** Retries a paused job or a drain on the workers whose disks could not extend a spill file. */
 final class SpillDiskErrors {
   private static final long MIN_RETRY_DELAY_MILLIS = 10_000;
   private static final long MAX_RETRY_DELAY_MILLIS = 120_000;
@@ -16,6 +16,8 @@ final class SpillDiskErrors {
   private final NavigableMap<String, String> errorsByWorkerId = new TreeMap<>();
   private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
   private boolean isRetryScheduled;
+  // The last epoch in which no placement was found.
+  private long blockedEpoch;
 
   SpillDiskErrors(LeaderContext context, JobMemory memory) {
     this.context = context;
@@ -42,16 +44,16 @@ final class SpillDiskErrors {
 
   /** Resets those workers' memory limits after a delay, unless the job has resumed by then. */
   void scheduleRetry(ActiveJob job) {
+    blockedEpoch = job.getData().getEpoch();
     if (isRetryScheduled || errorsByWorkerId.isEmpty()) {
       return;
     }
     isRetryScheduled = true;
-    long pausedEpoch = job.getData().getEpoch();
     context.scheduleCallback(
         retryDelayMillis,
         () -> {
           isRetryScheduled = false;
-          if (job.getData().getEpoch() == pausedEpoch) {
+          if (job.getData().getEpoch() == blockedEpoch) {
             memory.resetMemoryLimits(errorsByWorkerId.keySet());
             errorsByWorkerId.clear();
             retryDelayMillis = Math.min(2 * retryDelayMillis, MAX_RETRY_DELAY_MILLIS);

@@ -26,6 +26,7 @@ final class JobChannel {
       new EnumMap<>(Scheduler.ExecutorKind.class);
   private @Nullable Runnable onIdle;
   private volatile boolean hasReportedMemoryShortage;
+  private volatile String spillDiskError = "";
   private boolean redoesFirstSuperstep;
 
   JobChannel(
@@ -107,6 +108,11 @@ final class JobChannel {
     hasReportedMemoryShortage = true;
   }
 
+  /** Adds {@code error} to later refusals, since a leader may miss its report. Thread-safe. */
+  void recordSpillDiskError(String error) {
+    spillDiskError = error;
+  }
+
   /** Exempts the reports of superstep 0 from {@link MessageLimit}. */
   void markFirstSuperstepRedo() {
     redoesFirstSuperstep = true;
@@ -114,6 +120,11 @@ final class JobChannel {
 
   void sendMessage(WorkerMessage.Builder message) {
     if (!isClosed) {
+      if (message.getFailure().getKind() == Failure.Kind.MEMORY_LIMIT
+          && !spillDiskError.isEmpty()) {
+        Failure.Builder failure = message.getFailureBuilder();
+        failure.setIsSpillDiskError(true).setMessage(failure.getMessage() + "; " + spillDiskError);
+      }
       WorkerMessage built = message.setJobNumber(jobNumber).build();
       if (!MessageLimit.allowsMessage(built, redoesFirstSuperstep)) {
         built =

@@ -80,12 +80,19 @@ final class OverdraftReporter {
   private Consumer<MemoryLimitException> createListener(WorkerEpoch epoch, boolean fitsSpillFile) {
     AtomicBoolean isReported = new AtomicBoolean();
     return refusal -> {
+      if (isDiskError(refusal)) {
+        channel.recordSpillDiskError(String.valueOf(refusal.getMessage()));
+      }
       if (!isReported.getAndSet(true)) {
         channel
             .getScheduler()
             .scheduleCallback(0, () -> reportOverdraft(epoch, refusal, fitsSpillFile));
       }
     };
+  }
+
+  private static boolean isDiskError(MemoryLimitException refusal) {
+    return refusal.getCause() instanceof IOException;
   }
 
   private void reportOverdraft(
@@ -112,7 +119,7 @@ final class OverdraftReporter {
                     .setKind(Failure.Kind.MEMORY_OVERDRAFT)
                     .setMessage(message)
                     .setFitsSpillFile(fitsSpillFile)
-                    .setIsSpillDiskError(refusal.getCause() instanceof IOException)
+                    .setIsSpillDiskError(isDiskError(refusal))
                     .setBlocksSuperstep(stopsEpoch)));
   }
 }

@@ -177,6 +177,7 @@ public final class WorkerProcess implements AutoCloseable {
             .addAllHeapSpaceBytes(InstanceHeap.listSpaceBytes())
             .setCoreCount(Runtime.getRuntime().availableProcessors())
             .setMemoryBytes(options.memoryBytes())
+            .setLogBudgetBytes(options.logBudgetBytes())
             .build();
     Worker worker =
         new Worker(

@@ -66,6 +66,9 @@ final class Cluster {
   /** The heap of the workers that start from now on. */
   long workerHeapBytes = WorkerNode.HEAP_BYTES;
 
+  /** The limit of the spill file that the workers report which start from now on. */
+  long workerSpillBytes;
+
   /** The heap that every program is measured to retain on a worker. */
   long programHeapBytes;
 

@@ -88,6 +88,7 @@ final class WorkerNode implements WorkerNetwork {
             .setThreadCount(1 + cluster.queue.random.nextInt(2))
             .setHeapBytes(heapBytes)
             .addHeapSpaceBytes(heapBytes)
+            .setLogBudgetBytes(cluster.workerSpillBytes)
             .setMemoryBytes(MemoryReserve.getRequiredBytes(cluster.workerMemoryBytes, 1))
             .build();
     this.worker =

@@ -4,12 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
 import static org.lorvik.testing.simulator.EventQueue.SECOND;
 
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.engine.coordinator.Coordinator;
 import org.lorvik.engine.job.MemoryLimitException;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.WorkerMessage;
 
 /** A job waits for memory that the cluster has had, and optional work takes none that it needs. */
@@ -158,6 +165,54 @@ class CapacityTest {
     assertThat(result.eventCounts).containsKey("COMPLETED");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, FAILED", "1000, COMPLETED"})
+  void exhaustedSpillBudgetFailsJobUnlessAnotherIsLarger(long spillBytes, String expectedState) {
+    Cluster result =
+        runScript(
+            createScenario(1, JOB.withMinWorkers(2)),
+            cluster -> {
+              cluster.expectedFailureReason = "exhausted budget";
+              cluster.queue.scheduleEvent(
+                  SECOND,
+                  () -> {
+                    cluster.workerSpillBytes = spillBytes;
+                    cluster.addWorker();
+                  });
+              runAtSuperstep(
+                  cluster,
+                  4,
+                  () ->
+                      reportOverdraft(
+                          cluster, Failure.newBuilder().setMessage("exhausted budget")));
+            });
+    assertThat(result.eventCounts).containsKey(expectedState);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void drainMovesPartitionsToWorkerWithLoweredLimit(boolean isDiskError) {
+    Cluster result =
+        runScript(
+            Scenario.createWithoutFaults(2, 2 * SECOND, Scenario.AMPLE_LOG_BYTES, JOB),
+            cluster -> {
+              runAtSuperstep(cluster, 1, cluster.workers.getLast()::killProcess);
+              runAtSuperstep(
+                  cluster,
+                  3,
+                  () -> {
+                    cluster.addWorker();
+                    reportOverdraft(
+                        cluster,
+                        Failure.newBuilder()
+                            .setIsSpillDiskError(isDiskError)
+                            .setFitsSpillFile(!isDiskError));
+                  });
+              runAtSuperstep(cluster, 6, () -> drainLastWorker(cluster));
+            });
+    assertThat(result.eventCounts).containsKeys("completed drain", "COMPLETED");
+  }
+
   @Test
   void recoveryResumesAfterTransientSpillDiskError() {
     Cluster result =
@@ -286,6 +341,23 @@ class CapacityTest {
             refuseAllocation(cluster);
           }
         };
+  }
+
+  private static void drainLastWorker(Cluster cluster) {
+    Coordinator leader = Objects.requireNonNull(cluster.log.findLeader()).coordinator;
+    String workerId = cluster.workers.getLast().getId();
+    BooleanSupplier hasShards =
+        () ->
+            leader.listWorkers().stream()
+                .anyMatch(
+                    worker ->
+                        worker.getInfo().getId().equals(workerId) && worker.getShardsCount() > 0);
+    assertThat(hasShards.getAsBoolean()).isTrue();
+    var _ = leader.drainWorker(workerId);
+    SecondFaultTest.runWhen(
+        cluster,
+        status -> status.getState() == JobState.RUNNING && !hasShards.getAsBoolean(),
+        () -> cluster.countEvent("completed drain"));
   }
 
   private static void scheduleWorkerLoss(Cluster cluster) {

@@ -149,6 +149,23 @@ class PausedJobTest {
     assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2);
   }
 
+  @Test
+  void overtakenJobRetriesSpillDisksAfterSecondPause() {
+    Cluster cluster =
+        runJobs(
+            LARGE_JOB,
+            LARGE_JOB,
+            new Step(
+                KILL_WORKER.condition(), each -> reportFullDisk(each, each.workers.getFirst())),
+            new Step(each -> getStatus(each, 0).getState() == JobState.RECOVERING, _ -> {}),
+            new Step(
+                each -> getStatus(each, 0).getState() == JobState.RUNNING,
+                each -> each.workers.forEach(worker -> reportFullDisk(each, worker))),
+            new Step(each -> getStatus(each, 1).getState() != JobState.QUEUED, _ -> {}));
+
+    assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2);
+  }
+
   @ParameterizedTest
   @CsvSource({"16, COMPLETED", "15, PAUSED"})
   void jobWaitsUnlessItsProgramFitsBesidePausedProgram(int heapDivisor, JobState expectedState) {
@@ -400,6 +417,17 @@ class PausedJobTest {
             throw new MemoryLimitException("not enough memory: simulated");
           }
         };
+  }
+
+  private static void reportFullDisk(Cluster cluster, WorkerNode worker) {
+    countRefusal(cluster);
+    CapacityTest.reportFailure(
+        worker,
+        1,
+        Failure.newBuilder()
+            .setKind(Failure.Kind.MEMORY_LIMIT)
+            .setIsSpillDiskError(true)
+            .setMessage("not enough memory: simulated"));
   }
 
   private static void countRefusal(Cluster cluster) {
