@@ -194,7 +194,8 @@ class CapacityTest {
   void drainMovesPartitionsToWorkerWithLoweredLimit(boolean isDiskError) {
     Cluster result =
         runScript(
-            Scenario.createWithoutFaults(2, 2 * SECOND, Scenario.AMPLE_LOG_BYTES, JOB),
+            // The job must outlast the retry delay of 10 s.
+            Scenario.createWithoutFaults(2, 5 * SECOND, Scenario.AMPLE_LOG_BYTES, JOB),
             cluster -> {
               runAtSuperstep(cluster, 1, cluster.workers.getLast()::killProcess);
               runAtSuperstep(
