@@ -273,7 +273,8 @@ class PausedJobTest {
             new Step(
                 each ->
                     each.workers.get(1).process.epoch
-                        > getLeader(each).takeSnapshot().getJobs(1).getEpoch(),
+                            > getLeader(each).takeSnapshot().getJobs(1).getEpoch()
+                        && each.getEventCount("completed recovery") > 0,
                 each -> {
                   assertThat(getStatus(each, 1).getState()).isEqualTo(JobState.PAUSED);
                   countRefusal(each);
