@@ -135,7 +135,7 @@ paths:
   /api/v1/jobs/{id}/cancel:
     post:
       operationId: cancelJob
-      summary: Cancels a job, unless it has ended or is publishing its output
+      summary: Cancels a job, unless it has ended, or is publishing its output and is not stuck
       parameters: [$ref: "#/components/parameters/Id"]
       responses:
         "200": {$ref: "#/components/responses/Empty"}

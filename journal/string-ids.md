@@ -35,7 +35,7 @@ and as URLs of 47 bytes (1.8 GB). `import` on 2 workers with 3 threads, alternat
 | Numbers | 3.8, 2.4, 2.1, 2.4 | 18.3, 7.4, 5.5, 6.2 | 58 MB |
 | URLs | 5.8, 5.5, 6.1, 5.2 | 29.1, 21.5, 20.6, 19.4 | 71 MB |
 
-Warm, URLs take 2.2 to 2.9 times the wall time and 2.9 to 3.7 times the CPU, for 6.5 times the bytes. The stages were not profiled. On the last round's graphs,
+Warm, URLs take 2.2 to 2.9 times the wall time and 2.9 to 3.7 times the CPU, for 6.5 times the bytes. The stages were not profiled. On the earlier graphs,
 DuckDB found every `pagerank`, `wcc` and `cdlp` row equal to the numeric job's. The import also completed with 128 MB for 4 threads.
 
 Numeric text through 3 PageRank iterations to the output, before and after, on one worker with 4 threads, alternating, with equal output hashes:

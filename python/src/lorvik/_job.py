@@ -30,7 +30,7 @@ class Job:
         return JobStatus.model_validate(document)
 
     def cancel(self) -> None:
-        """Has no effect on a job that has ended or is publishing its output."""
+        """Has no effect on an ended job, or on a publication that is not stuck."""
         self._connection.send_request("POST", f"{self._path}/cancel")
 
     def follow_events(self) -> Iterator[Event]:

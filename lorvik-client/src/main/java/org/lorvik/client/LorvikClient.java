@@ -138,7 +138,7 @@ public final class LorvikClient {
     return getJobStatus(jobId);
   }
 
-  /** Cancels the job, unless it has ended or its output is being published. */
+  /** Cancels the job, unless it has ended, or is publishing its output and is not stuck. */
   public void cancelJob(String jobId) throws InterruptedException {
     connection.sendRequest(Request.withoutBody("POST", getJobPath(jobId) + "/cancel"), timeout);
   }

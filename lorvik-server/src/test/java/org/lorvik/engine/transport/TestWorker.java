@@ -32,6 +32,7 @@ final class TestWorker implements WorkerEvents, AutoCloseable {
   final BlockingQueue<String> coordinatorTexts = new LinkedBlockingQueue<>();
   final BufferPool bufferPool = new BufferPool();
   final InetSocketAddress address;
+  final Transport transport;
   final WorkerEndpoint endpoint;
   final WorkerInfo info;
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
@@ -45,7 +46,7 @@ final class TestWorker implements WorkerEvents, AutoCloseable {
   TestWorker(ClusterSecret secret, InetSocketAddress address, List<InetSocketAddress> coordinators)
       throws IOException {
     this.address = address;
-    var transport = new Transport(secret, 2);
+    transport = new Transport(secret, 2);
     endpoint =
         new WorkerEndpoint(
             transport, address, HOST, bufferPool, eventThread, eventThread::executeOnCaller);

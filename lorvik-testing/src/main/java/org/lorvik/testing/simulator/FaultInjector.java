@@ -102,8 +102,10 @@ final class FaultInjector {
               .slowExecutor(queue.drawElement(List.of(Scheduler.ExecutorKind.values())), duration);
       case FILL_LOG_DISK -> {
         for (WorkerNode each : directions == 1 ? List.of(worker) : cluster.workers) {
-          each.disk.fullDiskFaultCount++;
-          queue.scheduleEvent(duration, () -> each.disk.fullDiskFaultCount--);
+          for (SimulatedLogDisk disk : List.of(each.disk, each.replicaDisk)) {
+            disk.fullDiskFaultCount++;
+            queue.scheduleEvent(duration, () -> disk.fullDiskFaultCount--);
+          }
         }
       }
       case DAMAGE_LOG ->

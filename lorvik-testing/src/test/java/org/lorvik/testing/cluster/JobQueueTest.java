@@ -8,8 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.client.JobState;
 import org.lorvik.client.JobStatus;
 import org.lorvik.client.Json;
@@ -18,8 +19,10 @@ import org.lorvik.client.Json;
 final class JobQueueTest {
   @TempDir private Path directory;
 
-  @Test
-  void releasesMemoryAndFilesOfCompletedFailedAndCancelledJobs() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releasesMemoryAndFilesOfCompletedFailedAndCancelledJobs(boolean usesDefaults)
+      throws Exception {
     Path input = Files.write(directory.resolve("edges.txt"), TestGraphs.createLayeredEdges());
     try (TestCluster cluster =
         TestCluster.startCluster(directory.resolve("cluster"), 3, "--threads", 2)) {
@@ -30,7 +33,9 @@ final class JobQueueTest {
               input,
               directory.resolve("cancelled"),
               TestGraphs.getEndlessArguments(),
-              List.of("--checkpoint-interval", 10, "--peer-checkpoint-interval", 3));
+              usesDefaults
+                  ? List.of()
+                  : List.of("--checkpoint-interval", 10, "--peer-checkpoint-interval", 3));
       List<String> jobIds = new ArrayList<>(List.of(endlessId));
       jobIds.add(cluster.submitJob(input, directory.resolve("failed"), "bfs", "--source", 5));
       for (String algorithm : TestGraphs.ALGORITHMS) {
@@ -38,7 +43,9 @@ final class JobQueueTest {
             cluster.submitJob(
                 input, directory.resolve(algorithm), TestGraphs.getLayeredArguments(algorithm)));
       }
-      cluster.awaitStatus(endlessId, status -> status.checkpointSuperstep() != null);
+      cluster.awaitStatus(
+          endlessId,
+          status -> usesDefaults ? status.superstep() > 10 : status.checkpointSuperstep() != null);
       Polling.waitUntil(
           "the workers report memory", () -> sumMetric(cluster, "native_memory_bytes") > 0);
       assertThat(cluster.createClient().listJobs().stream().skip(1))

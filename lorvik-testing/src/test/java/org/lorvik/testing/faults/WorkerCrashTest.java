@@ -3,12 +3,37 @@ package org.lorvik.testing.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.testing.cluster.FileTrees.listFiles;
 
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.client.ClusterStatus;
 import org.lorvik.client.JobState;
+import org.lorvik.testing.cluster.Signal;
 
-/** Destroys a worker in each phase of a job after the import. */
+/** Destroys a worker in each phase of a job. */
 final class WorkerCrashTest extends FaultTestBase {
+  /** The stopped worker may get the planning task. {@link ImportCrashTest} fixes the phase. */
+  @ParameterizedTest
+  @ValueSource(strings = {"pagerank", "bfs"})
+  void survivesPauseAndCrashAtStartOfImport(String algorithm) throws Exception {
+    workload.getExpectation(client, algorithm);
+    List<ClusterStatus.Worker> workers = cluster.getProcesses().listLiveWorkers();
+    String stoppedWorker = workers.getFirst().id();
+    gate.holdSuperstep(0);
+    cluster.getProcesses().sendSignal(stoppedWorker, Signal.STOP);
+    job =
+        workload.startJob(
+            client, algorithm, workload.useTextInput(createRequest(algorithm), algorithm));
+    job.recordFault("SIGSTOP", stoppedWorker);
+    awaitStatus(status -> status.state() != JobState.QUEUED);
+    cluster.destroyProcess(job, workers.getLast().id());
+    waitUntil("both workers are lost", () -> getEvents("worker_lost").size() >= 2);
+    cluster.destroyProcess(job, stoppedWorker);
+    gate.releaseSuperstep(0);
+    checkCompletion();
+    assertThat(getEvents("worker_lost")).hasSize(2);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"pagerank", "bfs"})
   void survivesCrashBeforeFirstCheckpoint(String algorithm) throws Exception {

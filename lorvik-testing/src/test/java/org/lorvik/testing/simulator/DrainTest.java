@@ -127,11 +127,14 @@ class DrainTest {
 
   @Test
   void preemptedJobResumesAfterLeaderChange() {
+    List<JobStatus> earlyStatuses = new ArrayList<>();
     List<JobStatus> statuses = new ArrayList<>();
     Consumer<Cluster> changeLeader =
         cluster -> {
           cluster.log.electLeader();
           recordStatusesAtFirstCompletion(cluster, statuses);
+          cluster.queue.scheduleEvent(
+              4 * SECOND, () -> earlyStatuses.addAll(getLeader(cluster).listJobs()));
         };
     Consumer<Cluster> drain =
         cluster -> {
@@ -154,6 +157,9 @@ class DrainTest {
     assertThat(statuses)
         .extracting(status -> status.getState() == JobState.COMPLETED)
         .containsExactly(false, true);
+    assertThat(earlyStatuses)
+        .extracting(JobStatus::getState)
+        .containsExactly(JobState.PAUSED, JobState.RUNNING);
   }
 
   private static void recordStatusesAtFirstCompletion(Cluster cluster, List<JobStatus> statuses) {
