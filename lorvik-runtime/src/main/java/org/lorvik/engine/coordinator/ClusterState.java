@@ -351,9 +351,13 @@ final class ClusterState {
       List<ReplicatedJob> endedJobs =
           jobs.values().stream().filter(ReplicatedJob::hasEnded).toList();
       if (endedJobs.size() > MAX_RETAINED_JOB_COUNT) {
+        // The retained keys decide which later submissions get a job number, so a replay must use
+        // the rule of the command's release.
         ReplicatedJob expiredJob =
-            Collections.min(
-                endedJobs, Comparator.comparingLong(ended -> ended.getData().getEndNumber()));
+            command.getExpiresInEndOrder()
+                ? Collections.min(
+                    endedJobs, Comparator.comparingLong(ended -> ended.getData().getEndNumber()))
+                : endedJobs.get(endedJobs.getFirst().equals(job) ? 1 : 0);
         jobs.remove(expiredJob.getData().getId());
       }
       selectActiveJob();

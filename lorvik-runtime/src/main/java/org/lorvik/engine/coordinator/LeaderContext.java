@@ -147,6 +147,7 @@ final class LeaderContext {
   }
 
   void proposeCommand(Command.Builder command, Runnable onApplied) {
+    command.setExpiresInEndOrder(command.hasDecideOutcome() || command.hasFinishJob());
     network.proposeCommand(
         command.setTimeMs(scheduler.getWallClockMillis()).build(), guardCallback(onApplied));
   }

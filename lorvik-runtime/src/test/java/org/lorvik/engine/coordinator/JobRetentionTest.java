@@ -12,6 +12,15 @@ import org.lorvik.engine.proto.JobState;
 class JobRetentionTest {
   @Test
   void expiresJobsInOrderOfTheirEnds() {
+    assertThat(listExpiredIds(true)).containsExactly("job-203-0", "job-202-0");
+  }
+
+  @Test
+  void replaysCommandsOfEarlierReleasesInSubmissionOrder() {
+    assertThat(listExpiredIds(false)).containsExactly("job-4-0", "job-3-0");
+  }
+
+  private static List<String> listExpiredIds(boolean expiresInEndOrder) {
     ClusterState state = new ClusterState(ClusterSnapshot.getDefaultInstance());
     for (int index = 0; index < 203; index++) {
       state.applyCommand(
@@ -28,11 +37,12 @@ class JobRetentionTest {
             .reversed();
 
     for (String id : ids) {
-      Command.Builder command = Command.newBuilder().setJobId(id);
+      Command.Builder command =
+          Command.newBuilder().setJobId(id).setExpiresInEndOrder(expiresInEndOrder);
       command.getDecideOutcomeBuilder().getFinalStateBuilder().setState(JobState.CANCELLED);
       state.applyCommand(command.build());
     }
 
-    assertThat(ids).filteredOn(id -> state.findJob(id) == null).isEqualTo(ids.subList(0, 2));
+    return ids.stream().filter(id -> state.findJob(id) == null).toList();
   }
 }
