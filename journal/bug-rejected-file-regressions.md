@@ -6,4 +6,4 @@
 - **Tests.** `inputs/rejected_directory_hides_truncation`, `inputs/ancestor_key_fails_filter`, `inputs/empty_accepted_partition_id_type`, `connectors/hdfs_rejected_file_renamed`.
 - **Cost and limits.** One more header is read. A file that stores the column must not change, because its rows may be accepted.
 
-**Partly open** (`inputs/stored_column_hides_partial_input`). A second tester found that the first file may be empty, and that the check for unfinished writers ignored stored columns. Both now use the names in up to 32 files. If only the truncated file stores the column, it looks like a file that is being written. Refusing all unreadable files again would close this, and reopen [the earlier bug](bug-rejected-partition-fails-job.md).
+A second tester found that the first file may be empty, and that the check for unfinished writers ignored stored columns. Both now use the names in up to 32 files. The case in which only the truncated file stores the column has [its own entry](bug-stored-column-hides-partial-input.md).

@@ -7,3 +7,5 @@
 - **Limits:** A readable file that stores the filter's column is checked as before, since that column overrides the key. For an unreadable file, the key is trusted, unless [an accepted file stores the column](bug-rejected-file-regressions.md), or the filter rejects every file with content.
 - **Test:** `inputs/rejected_partition_fails_job`, `TableDirectoriesTest`, `InputSnapshotTest`.
 - **Cost:** The header or footer of a rejected file is read twice.
+
+**Open again.** Tolerating unreadable files [lost rows](bug-stored-column-hides-partial-input.md), so that part of the fix was undone.

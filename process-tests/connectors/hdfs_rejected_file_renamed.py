@@ -1,4 +1,4 @@
-"""Renaming a large HDFS file in a rejected partition pauses the job (storage.md: that directory "may change").
+"""Renaming a large HDFS file in a rejected partition pauses or fails the job.
 
 With --control nothing is renamed.
 """

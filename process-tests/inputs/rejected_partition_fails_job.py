@@ -1,4 +1,4 @@
-"""An open file in a partition that the filter rejects fails the job (storage.md: it "may gain files").
+"""An open file in a partition that the filter rejects fails the job.
 
 Harness: inputs. The control closes the writer before the job.
 """

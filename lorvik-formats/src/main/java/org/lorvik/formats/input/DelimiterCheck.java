@@ -60,8 +60,13 @@ final class DelimiterCheck {
     }
   }
 
+  /**
+   * A valid line can only eliminate another delimiter, so the comparison may stop early. The
+   * exception is tab: any later line may fill the fields that the first ones leave empty.
+   */
   boolean needsLines() {
-    return !otherDelimiters.isEmpty() && validLineCount < MAX_LINE_COUNT;
+    return otherDelimiters.contains("\t")
+        || (!otherDelimiters.isEmpty() && validLineCount < MAX_LINE_COUNT);
   }
 
   /** Throws an ambiguity error if {@code line} is evidence for one of the other delimiters. */

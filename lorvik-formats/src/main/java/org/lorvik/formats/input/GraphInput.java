@@ -1,16 +1,12 @@
 package org.lorvik.formats.input;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Gatherers;
-import org.apache.commons.io.function.IOFunction;
-import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.formats.EdgeSink;
 import org.lorvik.storage.Storage;
@@ -20,8 +16,6 @@ import org.lorvik.storage.Storage;
  * for bad input or options, and {@link IOException} for a storage failure.
  */
 public final class GraphInput {
-  static final int CONCURRENT_REQUEST_COUNT = 16;
-
   private GraphInput() {}
 
   /**
@@ -76,23 +70,14 @@ public final class GraphInput {
       throws IOException {
     Set<String> rejectedLocations = RejectedFiles.findLocations(storage, files, options);
     InputOptions rejectedOptions = options.withValue(RejectedFiles.OPTION, "true");
-    IOFunction<ListedFile, List<InputSplit>> splitter =
+    return ConcurrentRequests.collectResults(
+        files,
         file ->
             splitFile(
                 storage,
                 file,
                 rejectedLocations.contains(file.location()) ? rejectedOptions : options,
-                targetBytes);
-    try {
-      return files.stream()
-          .gather(
-              Gatherers.mapConcurrent(
-                  CONCURRENT_REQUEST_COUNT, file -> Uncheck.apply(splitter, file)))
-          .flatMap(List::stream)
-          .toList();
-    } catch (UncheckedIOException exception) {
-      throw exception.getCause();
-    }
+                targetBytes));
   }
 
   private static Optional<IdType> detectIdType(
@@ -132,10 +117,12 @@ public final class GraphInput {
       Storage storage, ListedFile file, InputOptions inputOptions, long targetBytes)
       throws IOException {
     InputOptions options = HivePartitions.addFileOptions(file, inputOptions);
-    if (!options.isTrue(RejectedFiles.OPTION)) {
-      file.checkClosed(storage);
-    } else if (file.size() == 0) {
-      return List.of();
+    if (file.isOpenForWriting(storage)
+        && !(options.isTrue(RejectedFiles.OPTION)
+            && RejectedFiles.readIfIntact(
+                    storage, file.location(), options, RejectedFiles::isRejectedFile)
+                .orElse(false))) {
+      throw file.createOpenFileError();
     }
     if (file.size() <= targetBytes
         || file.location().matches(".*\\.(gz|zst|bz2)")
@@ -214,20 +201,36 @@ public final class GraphInput {
       @Nullable StringEdgeSink stringSink)
       throws IOException {
     InputOptions options = split.decodeOptions();
-    if (!RejectedFiles.isRejectedSplit(storage, split)) {
-      return readRange(new InputFile(storage, split.location(), options), split, sink, stringSink);
+    if (options.isTrue(RejectedFiles.OPTION)) {
+      Optional<DroppedRows> droppedRows =
+          RejectedFiles.readIfIntact(
+                  storage,
+                  split.location(),
+                  options,
+                  file -> countRejectedRows(file, split, sink, stringSink))
+              .orElse(Optional.empty());
+      if (droppedRows.isPresent()) {
+        return new SplitSummary("", -1, 0, null, droppedRows.get());
+      }
     }
-    DroppedRows droppedRows =
-        RejectedFiles.readIfIntact(
-                storage,
-                split.location(),
-                options,
-                file ->
-                    file.isParquet()
-                        ? RejectedFiles.countParquetRows(file, split)
-                        : readRange(file, split, sink, stringSink).droppedRows())
-            .orElseGet(() -> new DroppedRows(options.values()));
-    return new SplitSummary("", -1, 0, null, droppedRows);
+    // For an unreadable file in a rejected directory, this reports the damage or the change.
+    return readRange(new InputFile(storage, split.location(), options), split, sink, stringSink);
+  }
+
+  /** Returns empty if a column of {@code file} overrides the key that the filter rejects. */
+  private static Optional<DroppedRows> countRejectedRows(
+      InputFile file,
+      InputSplit split,
+      @Nullable EdgeSink sink,
+      @Nullable StringEdgeSink stringSink)
+      throws IOException {
+    if (!RejectedFiles.isRejectedFile(file)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        file.isParquet()
+            ? RejectedFiles.countParquetRows(file, split)
+            : readRange(file, split, sink, stringSink).droppedRows());
   }
 
   private static SplitSummary readRange(

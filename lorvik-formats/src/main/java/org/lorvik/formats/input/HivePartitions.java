@@ -25,7 +25,7 @@ final class HivePartitions {
   /** An internal option: the keys of {@link #isAmbiguousKey}. */
   private static final String AMBIGUOUS_KEYS_OPTION = "ambiguous_keys";
 
-  /** An internal option: the filter's columns that the file's table has. */
+  /** An internal option: the filter and weight columns that the file's table has. */
   private static final String TABLE_COLUMNS_OPTION = "table_columns";
 
   /** An internal option: the file's directory relative to its table. Older splits lack it. */
@@ -126,7 +126,10 @@ final class HivePartitions {
     }
     String columns =
         entry.columnNames().stream()
-            .filter(name -> RowCondition.isFilterColumn(name, inputOptions))
+            .filter(
+                name ->
+                    RowCondition.isFilterColumn(name, inputOptions)
+                        || name.equals(inputOptions.getValue("weight_column")))
             .collect(Collectors.joining("\n"));
     options = options.withValue(TABLE_COLUMNS_OPTION, columns);
     return columns.isEmpty()
@@ -139,12 +142,16 @@ final class HivePartitions {
     return fileOptions.hasValue(TABLE_COLUMNS_OPTION);
   }
 
+  static boolean isTableColumn(InputFile file, String name) {
+    return file.options.getValue(TABLE_COLUMNS_OPTION).lines().anyMatch(name::equalsIgnoreCase);
+  }
+
   /**
    * Returns the value of a column that the file does not store: that of a partition directory, or a
    * null's text if its table gained the column later. Returns null if there is no such column.
    */
   static @Nullable String findValue(InputFile file, String key) {
-    if (file.options.getValue(TABLE_COLUMNS_OPTION).lines().noneMatch(key::equalsIgnoreCase)) {
+    if (!isTableColumn(file, key)) {
       return parseFile(file, false).get(key);
     }
     // A table's columns match in any case, and no directory above the table holds their values.

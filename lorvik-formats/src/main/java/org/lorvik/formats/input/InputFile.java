@@ -51,7 +51,9 @@ final class InputFile {
   boolean isParquet() {
     // "PAR1" and the first byte of a Thrift struct, which text that starts with PAR1 lacks.
     return options.getValue("format").equals("parquet")
-        || (!isCompressed() && contentMagic.startsWith("504152311"));
+        || (!isCompressed() && contentMagic.startsWith("504152311"))
+        // A writer may have flushed no more than the magic number.
+        || (location.endsWith(".parquet") && "50415231".startsWith(contentMagic));
   }
 
   boolean isBvGraph() {

@@ -63,7 +63,9 @@ final class InputLister {
         mayBeTable ? lister.tables.selectCurrentFiles(lister.files) : lister.files;
     lister.checkFiles(files);
     if (!lister.rejectedLeftovers.isEmpty()) {
-      Predicate<String> isRejected = RejectedFiles.createKeyTest(storage, files, options);
+      Predicate<String> isRejected =
+          RejectedFiles.createKeyTest(
+              storage, files, lister.selectFilesBesideLeftovers(files), options);
       lister.rejectedLeftovers.forEach(leftover -> requireRejection(leftover, isRejected));
     }
     if (files.isEmpty()) {
@@ -209,9 +211,6 @@ final class InputLister {
 
   /** Before a writer has staged its first file, any name with a wildcard may match that file. */
   private boolean mayCommitMatch(String stagingDirectory, List<String> globs) throws IOException {
-    if (isRejectedByFilter.test(stagingDirectory)) {
-      return false;
-    }
     List<List<String>> paths = new ArrayList<>();
     addStagedPaths(stagingDirectory, stagingDirectory, paths);
     if (paths.isEmpty()) {
@@ -244,6 +243,23 @@ final class InputLister {
   private void refuseUnfinishedWrite(String location) {
     requireRejection(location, isRejectedByFilter);
     rejectedLeftovers.add(location);
+  }
+
+  /** Returns the {@code selectedFiles} in the directories of the rejected leftovers. */
+  private List<ListedFile> selectFilesBesideLeftovers(List<ListedFile> selectedFiles) {
+    Set<String> directories =
+        rejectedLeftovers.stream().map(TableFormats::getParent).collect(Collectors.toSet());
+    return selectedFiles.stream()
+        .filter(file -> isInsideAny(file.location(), directories))
+        .toList();
+  }
+
+  private static boolean isInsideAny(String location, Set<String> directories) {
+    return IntStream.range(0, location.length())
+        .anyMatch(
+            index ->
+                location.charAt(index) == '/'
+                    && directories.contains(location.substring(0, index)));
   }
 
   private static void requireRejection(String location, Predicate<String> isRejected) {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
@@ -96,30 +97,66 @@ public final class InputSnapshot {
       throws IOException {
     Set<String> plannedLocations = new TreeSet<>();
     InputOptions options = new InputOptions(Map.of());
+    boolean hasTable = false;
     for (InputSplit split : splits) {
       InputOptions splitOptions = split.decodeOptions();
-      if (splitOptions.isVertexFile() == isVertexFile) {
-        if (HivePartitions.isTableFile(splitOptions)) {
-          return;
-        }
+      if (splitOptions.isVertexFile() != isVertexFile) {
+        continue;
+      }
+      if (HivePartitions.isTableFile(splitOptions)) {
+        hasTable = true;
+      } else {
         options = splitOptions;
         plannedLocations.add(split.location());
       }
     }
-    Predicate<String> isRejected = HivePartitions.createRejectionTest(options);
-    for (ListedFile file : InputLister.listFiles(storage, location, options)) {
-      if (file.size() == 0 && !isRejected.test(file.location())) {
-        file.checkClosed(storage);
+    if (!hasTable || !plannedLocations.isEmpty()) {
+      checkListedFiles(
+          InputLister.listFiles(storage, location, options), plannedLocations, options);
+    }
+  }
+
+  private void checkListedFiles(
+      List<ListedFile> files, Set<String> plannedLocations, InputOptions options)
+      throws IOException {
+    Set<String> missingLocations = new TreeSet<>(plannedLocations);
+    List<ListedFile> changedFiles = new ArrayList<>();
+    List<ListedFile> openFiles = new ArrayList<>();
+    for (ListedFile file : files) {
+      if (file.size() == 0 && file.isOpenForWriting(storage)) {
+        openFiles.add(file);
       }
       // An empty file has no split.
-      if ((plannedLocations.remove(file.location()) || file.size() > 0)
-          && !isRejected.test(file.location())) {
-        versionsByLocation.putIfAbsent(file.location(), MISSING_VERSION + " or empty");
-        checkStatus(file.location(), Optional.of(file.status()));
+      if ((missingLocations.remove(file.location()) || file.size() > 0)
+          && file.tableEntry() == null) {
+        String version =
+            versionsByLocation.computeIfAbsent(file.location(), _ -> MISSING_VERSION + " or empty");
+        if (!version.equals(formatVersion(Optional.of(file.status())))) {
+          changedFiles.add(file);
+        }
       }
     }
-    plannedLocations.removeIf(isRejected);
-    plannedLocations.forEach(missing -> checkStatus(missing, Optional.empty()));
+    if (openFiles.isEmpty() && changedFiles.isEmpty() && missingLocations.isEmpty()) {
+      return;
+    }
+    Consumer<Predicate<String>> refuseAcceptedChanges =
+        isRejected -> {
+          for (ListedFile file : openFiles) {
+            if (!isRejected.test(file.location())) {
+              throw file.createOpenFileError();
+            }
+          }
+          changedFiles.stream()
+              .filter(file -> !isRejected.test(file.location()))
+              .forEach(file -> checkStatus(file.location(), Optional.of(file.status())));
+          missingLocations.stream()
+              .filter(isRejected.negate())
+              .forEach(missing -> checkStatus(missing, Optional.empty()));
+        };
+    // The second test opens files, so it is created only if the keys reject every change.
+    refuseAcceptedChanges.accept(HivePartitions.createRejectionTest(options));
+    refuseAcceptedChanges.accept(
+        RejectedFiles.createKeyTest(storage, files, changedFiles, options));
   }
 
   /** Detects a write in place to an open file, and a mismatch that a library has wrapped. */

@@ -24,13 +24,15 @@ record ListedFile(FileStatus status, String target, @Nullable TableEntry tableEn
     return status.size();
   }
 
-  /** Refuses a file that is open for writing, whose listed size omits its last block on HDFS. */
-  void checkClosed(Storage storage) throws IOException {
-    if (tableEntry == null && storage.isOpenForWriting(target)) {
-      throw new InvalidInputException(
-          "the input is incomplete: %s is open for writing; run the job after the writer has closed it, or run 'hdfs debug recoverLease -path' on it if the writer has ended"
-              .formatted(location()));
-    }
+  /** The listed size of such a file omits its last block on HDFS. */
+  boolean isOpenForWriting(Storage storage) throws IOException {
+    return tableEntry == null && storage.isOpenForWriting(target);
+  }
+
+  InvalidInputException createOpenFileError() {
+    return new InvalidInputException(
+        "the input is incomplete: %s is open for writing; run the job after the writer has closed it, or run 'hdfs debug recoverLease -path' on it if the writer has ended"
+            .formatted(location()));
   }
 
   InputFile openFile(Storage storage, InputOptions inputOptions) throws IOException {

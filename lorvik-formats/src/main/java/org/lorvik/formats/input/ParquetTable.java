@@ -5,6 +5,8 @@ import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.schema.ColumnSchema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
@@ -122,13 +124,16 @@ final class ParquetTable {
                     || isSelectedByPosition(columns.target(), "target_column"))));
   }
 
-  /** Returns true for a {@code name} such as source, if a name such as source_type has its role. */
+  /** Returns true for a {@code name} such as source, if source_type or id has its role. */
   private boolean outranksIdColumn(ColumnNames.Candidate name) {
     int index = name.isSource() ? columns.source() : columns.target();
     return !file.options.isVertexFile()
         && !file.options.hasValue(name.isSource() ? "source_column" : "target_column")
         && ColumnNames.parseNames(names).stream()
-            .anyMatch(other -> other.index() == index && !other.qualifier().isEmpty());
+            .filter(other -> other.index() == index)
+            .findFirst()
+            .map(other -> !other.qualifier().isEmpty())
+            .orElse(name.qualifier().isEmpty());
   }
 
   /** Returns true for id columns such as source_type and target. */
@@ -166,12 +171,21 @@ final class ParquetTable {
   }
 
   private void addPartitionColumns() {
-    HivePartitions.getValues(file, names)
-        .forEach(
-            (key, value) -> {
-              names.add(key);
-              partitionColumns.add(new PartitionColumn(key, value, file.location, file.options));
-            });
+    Map<String, String> values = HivePartitions.getValues(file, names);
+    String weightName = file.options.getValue("weight_column");
+    if (!file.options.isVertexFile()
+        && Columns.isColumnName(weightName)
+        && HivePartitions.isTableColumn(file, weightName)
+        && names.stream().noneMatch(weightName::equalsIgnoreCase)
+        // A stored struct has only the names of its fields.
+        && names.stream().noneMatch(name -> name.startsWith(weightName + "."))) {
+      values.put(weightName, Objects.requireNonNull(HivePartitions.findValue(file, weightName)));
+    }
+    values.forEach(
+        (key, value) -> {
+          names.add(key);
+          partitionColumns.add(new PartitionColumn(key, value, file.location, file.options));
+        });
   }
 
   /** Returns the names, with "source" and "target" for a page and its only list of links. */

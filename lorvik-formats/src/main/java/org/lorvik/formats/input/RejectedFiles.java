@@ -3,7 +3,7 @@ package org.lorvik.formats.input;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -14,7 +14,8 @@ import org.lorvik.storage.Storage;
 
 /**
  * Handles the files in partition directories that the filter rejects. They are read only to count
- * their rows, so they may be incomplete or change during the import.
+ * their rows, so they may change during the import. They must be readable, since a stored column
+ * overrides the directory's key.
  */
 final class RejectedFiles {
   /** An internal option that marks the splits of such a file. */
@@ -47,29 +48,35 @@ final class RejectedFiles {
       return Set.of();
     }
     return locations.stream()
-        .filter(createKeyTest(storage, files, options))
+        .filter(createKeyTest(storage, files, List.of(), options))
         .collect(Collectors.toSet());
   }
 
-  /** Returns a rejection test for unreadable files, which ignores the columns that others store. */
+  /**
+   * Returns a rejection test that ignores the columns which one of {@code suspectFiles}, or of a
+   * sample of {@code files}, stores.
+   */
   static Predicate<String> createKeyTest(
-      Storage storage, List<ListedFile> files, InputOptions options) throws IOException {
-    List<String> storedNames = new ArrayList<>();
+      Storage storage, List<ListedFile> files, List<ListedFile> suspectFiles, InputOptions options)
+      throws IOException {
+    Set<ListedFile> examinedFiles = new LinkedHashSet<>(suspectFiles);
     int stride = Math.ceilDiv(files.size(), MAX_SAMPLED_FILE_COUNT);
     for (int index = files.size() - 1; index >= 0; index -= stride) {
-      storedNames.addAll(readStoredNames(storage, files.get(index).location(), options));
+      examinedFiles.add(files.get(index));
     }
+    List<String> storedNames =
+        ConcurrentRequests.collectResults(
+            examinedFiles,
+            file ->
+                readIfIntact(storage, file.location(), options, RejectedFiles::listStoredNames)
+                    .orElse(List.of()));
     return HivePartitions.createRejectionTest(options, storedNames);
   }
 
-  /** Returns whether the split is marked, and no stored column overrides its directory's key. */
-  static boolean isRejectedSplit(Storage storage, InputSplit split) throws IOException {
-    InputOptions options = split.decodeOptions();
-    if (!options.isTrue(OPTION)) {
-      return false;
-    }
-    List<String> storedNames = readStoredNames(storage, split.location(), options);
-    return HivePartitions.createRejectionTest(options, storedNames).test(split.location());
+  /** Returns whether the filter rejects a key of {@code file} that no stored column overrides. */
+  static boolean isRejectedFile(InputFile file) throws IOException {
+    return HivePartitions.createRejectionTest(file.options, listStoredNames(file))
+        .test(file.location);
   }
 
   /** Reads the file's current version. Returns empty if that is missing, truncated or malformed. */
@@ -94,12 +101,6 @@ final class RejectedFiles {
       }
     }
     return rows;
-  }
-
-  private static List<String> readStoredNames(
-      Storage storage, String location, InputOptions options) throws IOException {
-    return readIfIntact(storage, location, options, RejectedFiles::listStoredNames)
-        .orElse(List.of());
   }
 
   private static List<String> listStoredNames(InputFile file) throws IOException {

@@ -1,15 +1,12 @@
 package org.lorvik.formats.input;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.stream.Gatherers;
-import org.apache.commons.io.function.Uncheck;
 import org.lorvik.storage.Storage;
 
 /** Checks the options that edge and vertex files share, which need to apply to only one file. */
@@ -30,20 +27,12 @@ public final class SharedOptions {
     // The first batch is the last vertex file and the first edge file, which usually suffice.
     Collections.rotate(files, 1);
     int startIndex = 0;
-    try {
-      while (startIndex < files.size() && !unusedNames.isEmpty()) {
-        int endIndex = Math.min(files.size(), 2 * startIndex + 2);
-        files.subList(startIndex, endIndex).stream()
-            .gather(
-                Gatherers.mapConcurrent(
-                    GraphInput.CONCURRENT_REQUEST_COUNT,
-                    split -> Uncheck.get(() -> listApplicableOptions(storage, split))))
-            .flatMap(List::stream)
-            .forEach(unusedNames::remove);
-        startIndex = endIndex;
-      }
-    } catch (UncheckedIOException exception) {
-      throw exception.getCause();
+    while (startIndex < files.size() && !unusedNames.isEmpty()) {
+      int endIndex = Math.min(files.size(), 2 * startIndex + 2);
+      ConcurrentRequests.collectResults(
+              files.subList(startIndex, endIndex), split -> listApplicableOptions(storage, split))
+          .forEach(unusedNames::remove);
+      startIndex = endIndex;
     }
     if (!files.isEmpty() && !unusedNames.isEmpty()) {
       String requirement =

@@ -168,7 +168,7 @@ final class TableFormats {
     return directory.indexOf('/') < 0 || directory.endsWith("/");
   }
 
-  private static String getParent(String location) {
+  static String getParent(String location) {
     return location.substring(0, location.lastIndexOf('/'));
   }
 }

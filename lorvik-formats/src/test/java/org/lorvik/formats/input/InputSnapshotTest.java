@@ -91,7 +91,7 @@ class InputSnapshotTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "DELETE")
   void ignoresChangeInRejectedPartition(Change change) throws IOException {
     Path table = file.getParent();
     Files.writeString(Files.createDirectory(table.resolve("day=2")).resolve("edges"), "5 6\n");
@@ -111,6 +111,64 @@ class InputSnapshotTest {
     snapshot.checkListing(directory, false, splits);
 
     assertThat(graph.edges).containsExactly("5>6");
+  }
+
+  @Test
+  void detectsDeletionOfUnreadFileInRejectedPartition() throws IOException {
+    Path rejectedFile = writeInputFile("day=1/edges", "5 6\n");
+    Files.move(file, writeInputFile("day=2/edges", ""), StandardCopyOption.REPLACE_EXISTING);
+    InputSnapshot snapshot = new InputSnapshot(new FileStorage());
+    InputSplit split = planSplits(snapshot, Map.of("filter", "day=2")).getFirst();
+    Files.delete(rejectedFile);
+
+    EdgeSink sink = new RecordedGraph();
+    assertThatThrownBy(
+            () -> snapshot.readFiles(storage -> GraphInput.readSplit(storage, split, sink)))
+        .hasMessageContaining("day=1/edges: the file changed during the import");
+  }
+
+  @Test
+  void detectsNewFileThatStoresRejectedKey() throws IOException {
+    Files.delete(file);
+    writeInputFile("day=1/a", "source,target\n1,2\n");
+    InputSnapshot snapshot = new InputSnapshot(new FileStorage());
+    List<InputSplit> splits = planSplits(snapshot, Map.of("filter", "day=1"));
+    writeInputFile("day=2/a", "source,target\n3,4\n");
+    writeInputFile("day=2/b.parquet", "PAR1");
+    snapshot.checkListing("file:" + file.getParent(), false, splits);
+    writeInputFile("day=2/a", "source,target,day\n3,4,1\n");
+
+    assertThatThrownBy(() -> snapshot.checkListing("file:" + file.getParent(), false, splits))
+        .hasMessageContaining("day=2/a: the file changed during the import");
+  }
+
+  @Test
+  void detectsNewFileBesideDeltaTable() throws IOException {
+    writeInputFile("table/a", "3 4\n");
+    writeInputFile("table/_delta_log/%020d.json".formatted(0), "{\"add\":{\"path\":\"a\"}}");
+    InputSnapshot snapshot = new InputSnapshot(new FileStorage());
+    List<InputSplit> splits = planSplits(snapshot, Map.of());
+    writeInputFile("table/b", "5 6\n");
+    writeInputFile(
+        "table/_delta_log/%020d.json".formatted(1),
+        "{\"add\":{\"path\":\"b\"}}\n{\"remove\":{\"path\":\"a\"}}");
+    snapshot.checkListing("file:" + file.getParent(), false, splits);
+    writeInputFile("late", "7 8\n");
+
+    assertThatThrownBy(() -> snapshot.checkListing("file:" + file.getParent(), false, splits))
+        .hasMessageContaining("late: the file changed during the import");
+  }
+
+  private Path writeInputFile(String relativePath, String text) throws IOException {
+    Path path = file.resolveSibling(relativePath);
+    Files.createDirectories(path.getParent());
+    return Files.writeString(path, text);
+  }
+
+  private List<InputSplit> planSplits(InputSnapshot snapshot, Map<String, String> options)
+      throws IOException {
+    return snapshot.readFiles(
+        storage -> GraphInput.planSplits(storage, "file:" + file.getParent(), false, options, 100));
   }
 
   @Test

@@ -249,25 +249,75 @@ class TableDirectoriesTest {
     assertThat(readEdges("/lang=en/t", "filter=lang=null")).containsExactly("1>2", "2>3");
   }
 
-  @Property(seed = "1", tries = 100)
-  void ignoresIncompleteFileInRejectedPartition(
-      @ForAll @IntRange(max = 100) int percentage, @ForAll boolean isFirst, @ForAll boolean isSplit)
+  @Test
+  void readsWeightThatOnlyTheDeltaSchemaHasAsNull() throws IOException {
+    writeRow("rank=5/t/a", "source,target", 1, 2);
+    writeRow("rank=5/t/b", "source,target,rank", 2, 3, 7);
+    writeText(
+        "rank=5/t/_delta_log/%020d.json".formatted(0),
+        """
+        {"metaData":{"schemaString":"{'fields':[{'name':'rank'}]}"}}
+        {"add":{"path":"a"}}
+        {"add":{"path":"b"}}
+        """
+            .replace("'", "\\\""));
+
+    assertThat(readEdges("/rank=5/t", "weight_column=rank")).containsExactly("1>2", "2>3:7.0");
+    assertThat(readEdges("/rank=5/t", "weight_column=rank filter=rank>0"))
+        .containsExactly("2>3:7.0");
+    assertThatThrownBy(() -> readEdges("/rank=5/t", "weight_column=rang"))
+        .hasMessageContaining("no column 'rang'");
+  }
+
+  @Property(seed = "1", tries = 200)
+  void refusesIncompleteFileInRejectedPartition(
+      @ForAll @IntRange(max = 99) int percentage,
+      @ForAll boolean isFirst,
+      @ForAll boolean isSplit,
+      @ForAll boolean storesKey)
       throws IOException {
     storage.deleteRecursively(TABLE);
     writeRow("day=2/a.parquet", "source,target", 1, 2);
-    byte[] content = ParquetFiles.writeRow("source,target", 3, 4);
-    int length = content.length * percentage / 100;
-    storage.writeFile(
-        TABLE + (isFirst ? "/day=1" : "/day=3") + "/a.parquet", Arrays.copyOf(content, length));
+    String location = TABLE + (isFirst ? "/day=1" : "/day=3") + "/a.parquet";
+    byte[] content = ParquetFiles.writeRow("source,target," + (storesKey ? "day" : "x"), 3, 4, 2);
+    String options = "filter=day=2 comments=false";
+    int splitBytes = isSplit ? 50 : 1 << 20;
+    storage.writeFile(location, content);
 
-    RecordedGraph graph =
-        RecordedGraph.readInput(
-            storage, TABLE, "filter=day=2 comments=false", isSplit ? 50 : 1 << 20);
+    RecordedGraph graph = RecordedGraph.readInput(storage, TABLE, options, splitBytes);
+    assertThat(graph.edges).hasSize(storesKey ? 2 : 1);
+    assertThat(graph.filteredCount).isEqualTo(storesKey ? 0 : 1);
 
-    assertThat(graph.edges).containsExactly("1>2");
-    if (percentage > 10) {
-      assertThat(graph.filteredCount).isEqualTo(percentage / 100);
+    // A writer's first 4 bytes are the magic number.
+    for (int length : new int[] {4, content.length * percentage / 100}) {
+      storage.writeFile(location, Arrays.copyOf(content, length));
+      assertThatThrownBy(() -> RecordedGraph.readInput(storage, TABLE, options, splitBytes))
+          .isInstanceOf(InvalidInputException.class)
+          .hasMessageContaining(location);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/*", "/*.csv"})
+  void refusesLeftoverBelowRejectedKeyOfStoredColumn(String suffix) throws IOException {
+    writeText("day=0/edges/a/part.csv", "source,target,day\n1,2,1\n");
+    writeText("day=0/edges/b/_temporary/0/task_1/part.csv", "source,target,day\n3,4,1\n");
+
+    assertThatThrownBy(() -> readEdges("/day=0/edges/*" + suffix, "filter=day=1"))
+        .hasMessageContaining("the input is incomplete");
+  }
+
+  @Test
+  void refusesLeftoverBesideOnlyFileThatStoresRejectedKey() throws IOException {
+    for (int index = 0; index < 99; index++) {
+      writeText("day=1/" + index, "source,target\n1,2\n");
+    }
+    writeText("day=0/a._COPYING_", "source,target\n3,4\n");
+    assertThat(readEdges("", "filter=day=1")).hasSize(99);
+
+    writeText("day=0/a._COPYING_", "source,target,day\n3,4,1\n");
+    assertThatThrownBy(() -> readEdges("", "filter=day=1"))
+        .hasMessageContaining("the input is incomplete");
   }
 
   @Test

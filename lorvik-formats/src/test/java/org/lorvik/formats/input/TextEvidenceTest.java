@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +45,17 @@ class TextEvidenceTest {
         .isInstanceOf(InvalidInputException.class)
         .hasMessageStartingWith("file:/in/")
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Property(seed = "1", tries = 10)
+  void refusesFilledTabFieldAfterAnyNumberOfEmptyOnes(
+      @ForAll @IntRange(min = 64, max = 3 * DelimiterCheck.MAX_LINE_COUNT) int rowCount,
+      @ForAll boolean isSourceEmpty)
+      throws IOException {
+    String rows = (isSourceEmpty ? "\t1\t7\n" : "1\t\t7\n").repeat(rowCount);
+
+    assertThat(readFiles(rows, "", 1 << 20).edges).hasSize(rowCount);
+    assertError(rows + "1\t2\t7\n", "", "set the option delimiter");
   }
 
   @ParameterizedTest
