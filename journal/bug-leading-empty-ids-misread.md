@@ -5,4 +5,4 @@
 - **Cause:** `DelimiterCheck` stopped after 16,384 lines of a split, before the line that shows the tabs not to be padding.
 - **Fix:** The limit does not apply while tab remains a possible delimiter. For the others, a valid line can only remove a doubt, and a malformed line is always checked.
 - **Test:** `inputs/leading_empty_ids_misread`, `TextEvidenceTest.refusesFilledTabFieldAfterAnyNumberOfEmptyOnes`.
-- **Cost:** COST
+- **Cost:** Every line of a file that is padded with tabs is split once more. Importing 5 million such lines took 2.4 s instead of 1.7 s, in one warm run each on a busy machine.

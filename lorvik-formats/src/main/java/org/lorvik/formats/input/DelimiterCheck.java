@@ -71,6 +71,23 @@ final class DelimiterCheck {
 
   /** Throws an ambiguity error if {@code line} is evidence for one of the other delimiters. */
   void checkLine(String line) {
+    if (validLineCount < MAX_LINE_COUNT || !hasEmptyTabSeparatedId(line)) {
+      compareDelimiters(line);
+    }
+  }
+
+  /** Avoids the full comparison for each line of a file whose tabs are padding. */
+  private boolean hasEmptyTabSeparatedId(String line) {
+    List<String> fields = Delimiters.splitLine(line, '\t');
+    for (int column : idColumns) {
+      if (column < fields.size() && fields.get(column).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void compareDelimiters(String line) {
     if (options.allowsComments() && line.matches("(?s)\\s*+[#%].*")) {
       return;
     }
@@ -106,7 +123,7 @@ final class DelimiterCheck {
   void checkBadLine(LineBuffer lines) throws IOException {
     try {
       if (isEnabled) {
-        checkLine(lines.getLineText());
+        compareDelimiters(lines.getLineText());
         checkIdForms(lines.getLineText());
       }
     } catch (InvalidValueException exception) {
