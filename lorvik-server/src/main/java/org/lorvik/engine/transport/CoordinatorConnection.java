@@ -95,8 +95,6 @@ final class CoordinatorConnection {
   @SuppressWarnings("ReferenceEquality")
   private void onAuthenticated(Channel channel) {
     attemptsSinceHandshake = 0;
-    // After a failed write, the received messages are still read, and the end of the input closes.
-    channel.config().setAutoClose(false);
     heartbeats.startRepeating(channel);
     eventThread.execute(
         () -> {

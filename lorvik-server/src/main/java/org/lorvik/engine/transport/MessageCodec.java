@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
@@ -35,14 +36,7 @@ final class MessageCodec extends LengthFieldBasedFrameDecoder {
   static void sendMessage(Channel channel, byte[]... parts) {
     channel
         .writeAndFlush(encodeMessage(channel.alloc(), parts))
-        .addListener(
-            write -> {
-              // After a socket's error, the channel's autoClose option decides.
-              if (!write.isSuccess()
-                  && (channel.config().isAutoClose() || !(write.cause() instanceof IOException))) {
-                Transport.closeChannel(channel);
-              }
-            });
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
   }
 
   /** Returns an off-heap buffer, which sockets write without a further copy. */

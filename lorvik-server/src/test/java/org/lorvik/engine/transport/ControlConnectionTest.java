@@ -14,7 +14,6 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
@@ -78,36 +77,6 @@ class ControlConnectionTest {
       eventThread.execute(() -> connections.closeConnection(hello.connectionId()));
       assertThat(takeNext(worker.coordinatorTexts).equals(largeText)).isTrue();
       assertThat(takeNext(worker.coordinatorTexts)).isEqualTo("last");
-    }
-  }
-
-  @Test
-  void deliversReceivedMessagesAfterFailedWrite() throws Exception {
-    try (var worker = new TestWorker(secret, findFreeAddress(), List.of(leaderAddress))) {
-      long connectionId = takeNext(leader.connectionEvents).connectionId();
-      var isPaused = new CompletableFuture<Void>();
-      var isResumed = new CompletableFuture<Void>();
-      worker
-          .transport
-          .getControlEventLoop()
-          .execute(
-              () -> {
-                isPaused.complete(null);
-                isResumed.join();
-              });
-      isPaused.join();
-      sendTexts(connectionId, "last");
-      CompletableFuture.runAsync(() -> connections.closeConnection(connectionId), eventThread)
-          .join();
-      transport.selectEventLoop().submit(() -> {}).get();
-
-      // The first write causes a reset, and the second fails.
-      worker.sendText("first");
-      worker.sendText("second");
-      worker.eventThread.execute(() -> isResumed.complete(null));
-
-      assertThat(takeNext(worker.coordinatorTexts)).isEqualTo("last");
-      assertThat(takeNext(leader.connectionEvents).text()).isEqualTo("hello");
     }
   }
 

@@ -32,7 +32,6 @@ final class TestWorker implements WorkerEvents, AutoCloseable {
   final BlockingQueue<String> coordinatorTexts = new LinkedBlockingQueue<>();
   final BufferPool bufferPool = new BufferPool();
   final InetSocketAddress address;
-  final Transport transport;
   final WorkerEndpoint endpoint;
   final WorkerInfo info;
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
@@ -46,7 +45,7 @@ final class TestWorker implements WorkerEvents, AutoCloseable {
   TestWorker(ClusterSecret secret, InetSocketAddress address, List<InetSocketAddress> coordinators)
       throws IOException {
     this.address = address;
-    transport = new Transport(secret, 2);
+    var transport = new Transport(secret, 2);
     endpoint =
         new WorkerEndpoint(
             transport, address, HOST, bufferPool, eventThread, eventThread::executeOnCaller);

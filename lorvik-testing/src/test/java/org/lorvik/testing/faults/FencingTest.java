@@ -48,11 +48,13 @@ final class FencingTest extends FaultTestBase {
     awaitBlockedWorkers(FAULT_SUPERSTEP, 3);
     Polling.waitUntil("the recovery is reported", () -> !getEvents("recovery_completed").isEmpty());
 
-    // Without a coordinator to fence it, the worker sends its outbox and starts the next superstep.
+    // Without a coordinator to fence it, the worker sends its outbox. It starts the next superstep
+    // unless flow control withheld a peer's frame while it was stopped.
     gate.holdSuperstep(REDO_SUPERSTEP + 1);
     cluster.sendSignal(job, "c0", Signal.STOP);
     cluster.sendSignal(job, staleWorker, Signal.CONT);
-    assertThat(awaitBlockedWorkers(REDO_SUPERSTEP + 1, 1)).containsExactly(staleWorker);
+    awaitIdleWorker(staleWorker);
+    assertThat(awaitBlockedWorkers(REDO_SUPERSTEP + 1, 0)).isSubsetOf(staleWorker);
     cluster.sendSignal(job, "c0", Signal.CONT);
     waitUntil("stale frames are rejected", () -> sumRejectedFrames(staleWorker) > rejectedCount);
     gate.releaseSuperstep(REDO_SUPERSTEP + 1);
@@ -76,7 +78,9 @@ final class FencingTest extends FaultTestBase {
     // Without a coordinator to fence it, the worker completes its superstep and sends its outbox.
     cluster.sendSignal(job, "c0", Signal.STOP);
     cluster.sendSignal(job, staleWorker, Signal.CONT);
-    awaitIdleWorker(staleWorker, REDO_SUPERSTEP);
+    long stalePid = getPid(staleWorker);
+    Polling.waitUntil(staleWorker + " has resumed", () -> gate.hasResumed(REDO_SUPERSTEP, stalePid));
+    awaitIdleWorker(staleWorker);
     cluster.sendSignal(job, "c0", Signal.CONT);
     if (algorithm.equals("pagerank")) {
       waitUntil("stale frames are rejected", () -> sumRejectedFrames(staleWorker) > rejectedCount);
@@ -115,9 +119,9 @@ final class FencingTest extends FaultTestBase {
   }
 
   /** One sample of the threads' states could miss work that passes from one thread to another. */
-  private void awaitIdleWorker(String worker, int superstep) throws Exception {
+  private void awaitIdleWorker(String worker) throws Exception {
     var process = cluster.getProcesses().findLiveProcesses().get(worker);
-    Polling.waitUntil(worker + " has resumed", () -> gate.hasResumed(superstep, process.pid()));
+    Polling.waitUntil(worker + " is not stopped", () -> !process.isStopped());
     for (int sample = 0; sample < 20; sample++) {
       Polling.waitUntil(worker + " is idle", () -> !process.isBusy());
     }
