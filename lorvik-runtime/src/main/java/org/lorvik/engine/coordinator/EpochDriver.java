@@ -474,6 +474,9 @@ final class EpochDriver {
               membership.logUnreachablePeer(reporter, peer);
               peerFaults
                   .startRedelivery(membership::isResponding, cluster::ownsHealthyShards)
+                  .filter(
+                      _ ->
+                          !membership.hasLeaderResumedWithin(PeerFaults.STALE_REPORT_WINDOW_MILLIS))
                   .ifPresent(
                       incarnation ->
                           membership.quarantineWorker(incarnation, PeerFaults.EVICTION_CAUSE));

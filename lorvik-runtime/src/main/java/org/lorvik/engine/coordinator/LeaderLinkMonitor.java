@@ -49,7 +49,7 @@ final class LeaderLinkMonitor {
   void recordReconnection(long incarnation) {
     lastReconnectionMillis.put(incarnation, context.getNowMillis());
     Fault fault = faults.computeIfAbsent(incarnation, _ -> new Fault());
-    if (fault.reconnectionCount++ == 0) {
+    if (!wasLeaderRecentlyPaused() && fault.reconnectionCount++ == 0) {
       fault.startMillis = context.getNowMillis();
     }
     context.scheduleCallback(PROBE_DELAY_MILLIS, () -> checkWorker(incarnation));
@@ -98,7 +98,8 @@ final class LeaderLinkMonitor {
       probes.requestProbe(new Link(incarnation, Link.LEADER));
     }
     if (fault.reconnectionCount >= MIN_RECONNECTION_COUNT
-        && context.getNowMillis() - fault.startMillis >= GRACE_MILLIS) {
+        && context.getNowMillis() - fault.startMillis >= GRACE_MILLIS
+        && !wasLeaderRecentlyPaused()) {
       if (!affectsMajority() && haveMostReconnected(fault.startMillis)) {
         // The leader's own outages may have cost these probes, so the count starts again.
         clearFault(incarnation);
@@ -108,6 +109,11 @@ final class LeaderLinkMonitor {
       fault.startMillis = context.getNowMillis();
       handlePersistentFault(worker);
     }
+  }
+
+  /** Such a pause makes healthy workers reconnect, and loses their probes. */
+  private boolean wasLeaderRecentlyPaused() {
+    return membership.hasLeaderResumedWithin(context.getConfig().heartbeatTimeoutMillis());
   }
 
   private boolean haveMostReconnected(long startMillis) {

@@ -78,6 +78,7 @@ final class Membership {
   private long lastJoinMillis;
   private long exitCount;
   private long lastTickMillis;
+  private long lastResumeMillis = Long.MIN_VALUE;
   private long lastSilenceMillis = Long.MIN_VALUE;
 
   Membership(LeaderContext context, ClusterState cluster, CoordinatorNetwork network) {
@@ -154,6 +155,21 @@ final class Membership {
   /** Returns whether some worker has not been responding at or after {@code startMillis}. */
   boolean wasAnySilentSince(long startMillis) {
     return lastSilenceMillis >= startMillis;
+  }
+
+  /** Returns whether a long pause of this process has ended within the last {@code millis}. */
+  boolean hasLeaderResumedWithin(long millis) {
+    long nowMillis = context.getNowMillis();
+    // Other events may precede the first tick after the pause.
+    return isLongPause(getPausedMillis(nowMillis)) || lastResumeMillis >= nowMillis - millis;
+  }
+
+  private long getPausedMillis(long nowMillis) {
+    return Math.max(0, nowMillis - lastTickMillis - 2 * TICK_MILLIS);
+  }
+
+  private boolean isLongPause(long pausedMillis) {
+    return pausedMillis > context.getConfig().heartbeatTimeoutMillis() / LONG_PAUSE_DIVISOR;
   }
 
   /** Returns a live worker. */
@@ -515,14 +531,17 @@ final class Membership {
   private void checkHeartbeats() {
     long now = context.getNowMillis();
     // While this process did not run, it could not have heard anything.
-    long pausedMillis = Math.max(0, now - lastTickMillis - 2 * TICK_MILLIS);
+    long pausedMillis = getPausedMillis(now);
+    if (isLongPause(pausedMillis)) {
+      lastResumeMillis = now;
+    }
     lastTickMillis = now;
     long timeout = context.getConfig().heartbeatTimeoutMillis();
     int respondingCount = 0;
     for (Member member : members.values()) {
       if (member.lastMessageMillis < now) {
         member.lastMessageMillis = Math.min(now, member.lastMessageMillis + pausedMillis);
-        if (pausedMillis > timeout / LONG_PAUSE_DIVISOR) {
+        if (isLongPause(pausedMillis)) {
           // The worker may be trying the other members, which takes a new timeout.
           member.earlierSilenceMillis += now - member.lastMessageMillis;
           member.lastMessageMillis = now;

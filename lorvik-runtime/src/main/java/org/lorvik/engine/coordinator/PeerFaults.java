@@ -15,6 +15,8 @@ import org.lorvik.engine.coordinator.LinkProbes.Link;
  */
 final class PeerFaults {
   static final String EVICTION_CAUSE = "other workers cannot exchange frames with it";
+  // A leader that resumes reads reports of any age. Exceeds the eviction delays.
+  static final long STALE_REPORT_WINDOW_MILLIS = 1000;
 
   private static final int MAX_TIMEOUT_COUNT = 4;
   // A refused connection fails at once. The delays between this many attempts add up to 54 s.

@@ -58,7 +58,9 @@ final class PeerLinkMonitor {
     Fault fault = faults.get(link);
     if (isReachable) {
       faults.remove(link);
-    } else if (fault != null && context.getNowMillis() >= fault.deadlineMillis) {
+    } else if (fault != null
+        && context.getNowMillis() >= fault.deadlineMillis
+        && !areResultsStale()) {
       fault.isPersistent = true;
       if (!isEvictionScheduled) {
         isEvictionScheduled = true;
@@ -92,6 +94,7 @@ final class PeerLinkMonitor {
   private void countSilence(Link link, Fault fault) {
     boolean isSourceSilent = !membership.isResponding(link.source());
     if (isSourceSilent == membership.isResponding(link.target())
+        && !areResultsStale()
         && ++fault.silenceCount >= MAX_SILENCE_COUNT
         && !hasSteadyFault(isSourceSilent ? link.target() : link.source())) {
       faults.remove(link);
@@ -117,6 +120,11 @@ final class PeerLinkMonitor {
    */
   private void excludeWorkers() {
     isEvictionScheduled = false;
+    if (areResultsStale()) {
+      // The deadlines stay, so one more failed probe suffices.
+      faults.values().forEach(fault -> fault.isPersistent = false);
+      return;
+    }
     Map<Link, Fault> uncovered = new LinkedHashMap<>(faults);
     uncovered.keySet().removeIf(link -> !areEndpointsResponding(link));
     while (!uncovered.isEmpty()) {
@@ -153,6 +161,10 @@ final class PeerLinkMonitor {
                 .thenComparing(entry -> !cluster.ownsHealthyShards(entry.getKey()))
                 .thenComparing(Map.Entry.comparingByValue()))
         .getKey();
+  }
+
+  private boolean areResultsStale() {
+    return membership.hasLeaderResumedWithin(PeerFaults.STALE_REPORT_WINDOW_MILLIS);
   }
 
   private boolean areEndpointsResponding(Link link) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -149,6 +150,47 @@ class LinkQuarantineTest {
     assertThat(result.eventCounts).containsKey("COMPLETED").doesNotContainKey(START_EVENT);
   }
 
+  /** Each pause begins between the workers' reconnections and their probes. */
+  @Test
+  void keepsWorkersDuringRepeatedPausesOfLeader() {
+    Cluster cluster = runWithOneCoordinator(each -> pauseLeader(each, /* remainingCount= */ 4));
+
+    assertThat(cluster.eventCounts).containsKey("COMPLETED").doesNotContainKey(START_EVENT);
+  }
+
+  /** The leader resumes long after the repair, with failed probes in its queue or its state. */
+  @ParameterizedTest
+  @ValueSource(ints = {6000, 9000, 12_000})
+  void keepsWorkerWhoseLinkIsRepairedDuringPauseOfLeader(int pauseStartMillis) {
+    long pauseDelay = pauseStartMillis * EventQueue.MILLISECOND;
+    Cluster result =
+        runWithOneCoordinator(
+            cluster -> {
+              cluster.countEvent(Fault.BLOCK_PEER_LINK.name());
+              int host = cluster.workers.getFirst().host;
+              cluster.workers.forEach(peer -> cluster.links.blockLink(peer.host, host, pauseDelay));
+              cluster.queue.scheduleEvent(
+                  pauseDelay,
+                  () -> cluster.coordinators.getFirst().process.pauseProcess(20 * SECOND));
+            });
+
+    assertThat(result.eventCounts).containsKey("COMPLETED").doesNotContainKey(START_EVENT);
+  }
+
+  private static void pauseLeader(Cluster cluster, int remainingCount) {
+    if (remainingCount > 0) {
+      cluster.coordinators.getFirst().process.pauseProcess(12 * SECOND);
+      if (remainingCount == 1) {
+        // The workers that have reconnected are then no majority.
+        IntStream.range(0, 6).forEach(_ -> cluster.addWorker());
+      }
+      runAfterEvent(
+          cluster,
+          "welcome of " + cluster.workers.getLast().getId(),
+          () -> pauseLeader(cluster, remainingCount - 1));
+    }
+  }
+
   private static void isolateLeader(Cluster cluster, int remainingCount) {
     int leaderHost = Objects.requireNonNull(cluster.log.findLeader()).host;
     WorkerNode lastWorker = cluster.workers.getLast();
@@ -206,14 +248,24 @@ class LinkQuarantineTest {
   }
 
   private Cluster runJob(int workerCount, RecoveryStrategy strategy, Consumer<Cluster> script) {
+    Scenario scenario = createScenario(workerCount, strategy).withCoordinatorCount(3);
+    return Simulation.runScenario(new EventQueue(seed, false), scenario, script);
+  }
+
+  /** The only coordinator keeps its leadership during a pause. */
+  private Cluster runWithOneCoordinator(Consumer<Cluster> fault) {
+    return Simulation.runScenario(
+        new EventQueue(seed, false),
+        createScenario(3, RecoveryStrategy.PLANNED).withCoordinatorCount(1),
+        cluster -> runOnceJobIsRunning(cluster, fault));
+  }
+
+  private static Scenario createScenario(int workerCount, RecoveryStrategy strategy) {
     var job =
         Scenario.JobPlan.createDefault(
                 new Workload(Workload.Program.PAGERANK, Workload.MEDIUM_GRAPH), 3)
             .withStrategy(strategy);
-    Scenario scenario =
-        Scenario.createWithoutFaults(
-                workerCount, /* maxWorkDuration= */ SECOND, Scenario.AMPLE_LOG_BYTES, job)
-            .withCoordinatorCount(3);
-    return Simulation.runScenario(new EventQueue(seed, false), scenario, script);
+    return Scenario.createWithoutFaults(
+        workerCount, /* maxWorkDuration= */ SECOND, Scenario.AMPLE_LOG_BYTES, job);
   }
 }

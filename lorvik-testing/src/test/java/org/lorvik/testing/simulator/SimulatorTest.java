@@ -1,7 +1,7 @@
 package org.lorvik.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,12 +64,10 @@ class SimulatorTest {
     assertThat(second.eventCounts).isEqualTo(first.eventCounts);
   }
 
-  /** An expected failure; see journal/bug-paused-leader-evicts-for-links.md. */
   @ParameterizedTest
-  @CsvSource({"4008447, cannot exchange frames", "4010670, delivers no large messages"})
-  void pausedLeaderStillEvictsHealthyWorker(long seed, String cause) {
-    assertThatThrownBy(() -> Simulation.runSeed(seed, false))
-        .hasMessageContainingAll("the healthy worker", cause);
+  @ValueSource(longs = {4008447, 4010670})
+  void pausedLeaderEvictsNoHealthyWorker(long seed) {
+    assertThatCode(() -> Simulation.runSeed(seed, false)).doesNotThrowAnyException();
   }
 
   @ParameterizedTest
