@@ -191,7 +191,7 @@ final class AccessFailures {
 
   /**
    * Records that {@code worker} cannot copy the jar. Returns whether another worker may be able to,
-   * and an eviction costs no other job its partitions.
+   * and an eviction costs no other job a healthy partition's completed supersteps.
    */
   boolean recordJarFailure(WorkerInfo worker, ClusterState cluster) {
     long nowMillis = context.getNowMillis();
@@ -203,7 +203,8 @@ final class AccessFailures {
             .anyMatch(other -> !jarFailureMillisById.containsKey(other.getId()))
         && cluster.getStartedJobs().stream()
             .filter(other -> !other.equals(job.getReplicated()))
-            .allMatch(other -> other.getShardsOf(worker.getIncarnation()).isEmpty());
+            .filter(other -> other.getCommittedSuperstep() >= 0)
+            .noneMatch(other -> other.hasHealthyShardsOn(worker.getIncarnation()));
   }
 
   /** Forgets the fault of {@code worker} if {@code message} reports the work that had failed. */

@@ -174,12 +174,7 @@ final class ClusterState {
   /** Returns whether the worker has partitions that are needed, and are not being recovered. */
   boolean ownsHealthyShards(long incarnation) {
     return unfinishedJobs.stream()
-        .anyMatch(
-            job ->
-                !job.getData().hasOutcome()
-                    && !job.getData()
-                        .getRecoveringShardsList()
-                        .containsAll(job.getShardsOf(incarnation)));
+        .anyMatch(job -> !job.getData().hasOutcome() && job.hasHealthyShardsOn(incarnation));
   }
 
   Collection<ReplicatedJob> getJobs() {

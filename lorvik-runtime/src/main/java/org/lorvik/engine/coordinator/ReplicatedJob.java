@@ -114,6 +114,11 @@ final class ReplicatedJob {
         .toList();
   }
 
+  /** Returns whether the worker has a shard that is not being recovered. */
+  boolean hasHealthyShardsOn(long incarnation) {
+    return !data.getRecoveringShardsList().containsAll(getShardsOf(incarnation));
+  }
+
   int getMinWorkerCount() {
     return Math.max(1, data.getSpec().getRun().getMinWorkers());
   }
