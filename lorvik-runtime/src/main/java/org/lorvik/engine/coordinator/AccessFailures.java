@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.IoStall;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Scheduler;
@@ -182,11 +183,44 @@ final class AccessFailures {
             evictWorker(worker, failure);
           }
         };
-    context.submitWork(
-        Scheduler.ExecutorKind.CONCURRENT,
-        () -> canRepeatRequest(failure, locations),
-        onResult,
-        _ -> onResult.accept(false));
+    if (isFileSystemFault(failure)) {
+      context.submitWork(
+          Scheduler.ExecutorKind.CONCURRENT,
+          () -> probeFileSystem(failure, locations),
+          call -> {
+            isProbing = false;
+            if (!requestWitness(worker, failure, call)) {
+              onResult.accept(true);
+            }
+          },
+          _ -> onResult.accept(false));
+    } else {
+      context.submitWork(
+          Scheduler.ExecutorKind.CONCURRENT,
+          () -> canRepeatRequest(failure, locations),
+          onResult,
+          _ -> onResult.accept(false));
+    }
+  }
+
+  /**
+   * Starts the series of {@code worker} only once a replacement has repeated {@code call}, since an
+   * idle worker's mount may have the same fault. Returns false if no such probe is needed.
+   */
+  private boolean requestWitness(WorkerInfo worker, Failure failure, IoStall call) {
+    long incarnation = worker.getIncarnation();
+    if (isPlanningFirstStage() || seriesByIncarnation.containsKey(incarnation)) {
+      return false;
+    }
+    List<WorkerInfo> witnesses =
+        membership.getUsableWorkers().stream().filter(other -> !isSuspect(other)).toList();
+    if (witnesses.isEmpty()) {
+      return false;
+    }
+    membership
+        .getMountWitnesses()
+        .requestProbe(incarnation, call, witnesses, () -> extendSeries(incarnation, failure));
+    return true;
   }
 
   /**
@@ -277,6 +311,10 @@ final class AccessFailures {
     return nowMillis - firstMillis;
   }
 
+  private boolean isPlanningFirstStage() {
+    return !job.getData().hasGraph() && job.getData().getStage().getName().isEmpty();
+  }
+
   private boolean haveAllPlannersFailed(Failure failure) {
     return !failedPlannerIds.isEmpty()
         && !failure.getLocationsList().stream().allMatch(this::hasWorked)
@@ -290,7 +328,7 @@ final class AccessFailures {
    * other worker has had such a fault too.
    */
   private boolean evictWorker(WorkerInfo worker, Failure failure) {
-    if (!job.getData().hasGraph() && job.getData().getStage().getName().isEmpty()) {
+    if (isPlanningFirstStage()) {
       if (failedPlannerIds.isEmpty()) {
         firstPlanningFailureMillis = context.getNowMillis();
       }
@@ -335,10 +373,6 @@ final class AccessFailures {
   private boolean canRepeatRequest(Failure failure, JobLocations locations) throws IOException {
     Storage storage = context.getStorage();
     String location = failure.getLocations(0);
-    if (isFileSystemFault(failure)) {
-      probeFileSystem(failure, locations);
-      return true;
-    }
     if (canReadAny(failure.getLocationsList())) {
       // Unless the leader has a mount that the worker lacks, the claim may be on a bare mount
       // point.
@@ -361,21 +395,26 @@ final class AccessFailures {
 
   /**
    * Throws if the leader has the error too, which may affect only one byte range, or only writes.
+   * Returns the last call, for a witness to repeat.
    */
-  private void probeFileSystem(Failure failure, JobLocations locations) throws IOException {
+  private IoStall probeFileSystem(Failure failure, JobLocations locations) throws IOException {
     Storage storage = context.getStorage();
     String location = failure.getLocations(0);
+    IoStall.Builder call = IoStall.newBuilder().setLocation(location);
     if (storage.getStatus(location).filter(FileStatus::isDirectory).isPresent()) {
       StorageProbes.probeListing(storage, location);
+      call.setIsListing(true);
     } else {
       StorageProbes.probeRead(storage, location, failure.getOffset(), failure.getByteCount());
+      call.setIsRead(true).setOffset(failure.getOffset());
     }
     Optional<String> directory =
         FencedDirectories.findFence(location).or(() -> findOwnDirectory(location, locations));
     if (directory.isPresent()) {
-      StorageProbes.probeWrite(
-          storage, findFirstNewPath(directory.get(), location), failure.getByteCount());
+      call.clear().setLocation(findFirstNewPath(directory.get(), location));
+      StorageProbes.probeWrite(storage, call.getLocation(), failure.getByteCount());
     }
+    return call.setByteCount(failure.getByteCount()).build();
   }
 
   /** Returns the outermost missing parent below {@code directory}, or else {@code location}. */

@@ -161,10 +161,14 @@ final class IoStalls {
   void requestProbe(IoStall report) {
     List<WorkerInfo> workers = listHealthyWorkers();
     if (!workers.isEmpty()) {
-      membership.sendMessage(
-          workers.get(Math.floorMod(probeCount++, workers.size())).getIncarnation(),
-          CoordinatorMessage.newBuilder().setTerm(context.getTerm()).setProbeIo(report).build());
+      sendProbe(workers.get(Math.floorMod(probeCount++, workers.size())), report);
     }
+  }
+
+  void sendProbe(WorkerInfo witness, IoStall call) {
+    membership.sendMessage(
+        witness.getIncarnation(),
+        CoordinatorMessage.newBuilder().setTerm(context.getTerm()).setProbeIo(call).build());
   }
 
   private boolean hasEnoughHealthyWorkers() {

@@ -168,6 +168,7 @@ final class Leader {
       membership.recordLinkProbe(worker, message.getLinkProbed());
     } else if (message.hasIoProbed()) {
       membership.getIoStalls().recordProbe(worker, message.getIoProbed());
+      membership.getMountWitnesses().recordProbe(message.getIoProbed());
       failover.recordProbe(message.getIoProbed());
     } else if (driver != null) {
       if (message.hasPeerUnreachable()) {

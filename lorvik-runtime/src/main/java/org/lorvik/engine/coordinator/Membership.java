@@ -65,6 +65,7 @@ final class Membership {
   private final CoordinatorNetwork network;
   private final UnreachableHosts unreachableHosts;
   private final IoStalls ioStalls;
+  private final MountWitnesses mountWitnesses = new MountWitnesses(this);
   private final LinkQuarantine linkQuarantine;
   private final PeerLinkMonitor peerLinks;
   private final LeaderLinkMonitor leaderLinks;
@@ -315,6 +316,10 @@ final class Membership {
 
   IoStalls getIoStalls() {
     return ioStalls;
+  }
+
+  MountWitnesses getMountWitnesses() {
+    return mountWitnesses;
   }
 
   Set<Long> getSuspects() {

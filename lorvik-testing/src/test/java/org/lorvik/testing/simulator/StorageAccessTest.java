@@ -229,7 +229,14 @@ class StorageAccessTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"/input/, 0", "/graph/, 0", "/output-0/, 0", "/input/, 1", "/graph/, 1"})
+  @CsvSource({
+    "/input/, 0",
+    "/graph/, 0",
+    "/output-0/, 0",
+    "/input/, 1",
+    "/graph/, 1",
+    "/output-0/, 1"
+  })
   void staleMountOfAllWorkersEvictsNone(String directory, int firstFaultyHost) {
     List<JobData> jobs =
         runFault(
