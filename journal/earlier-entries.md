@@ -20,4 +20,4 @@ A model checked each on one machine with a load average of 60 to 130, unless the
 | E36 | An eviction takes far longer than documented | Not reproduced: five kills took at most 0.15 s, and five pauses 4.1 s. Separate machines and concurrent faults were not tried. |
 | E37 | A warm-up fails on a clustered graph | [The warm-up is removed](bug-warm-up.md) |
 | E42 | A coordinator leaks memory | No leak on the heap: after every 150 of 900 jobs, 19 to 22 MB were live, with 99 to 123 threads and 130 or 131 descriptors. Resident memory still grew from 305 to 498 MiB, which is unexplained. |
-| E43 | A first leader leaves an orphan directory | Reproduced, and open (`coordinators/first_leader_leaves_nonce`). It holds 24 bytes. Committing the name before the write would fix it, at one more commit in each cluster's start. |
+| E43 | A first leader leaves an orphan directory | Reproduced, and open (`coordinators/first_leader_leaves_nonce`). It holds 24 bytes. [A fix was tried](bug-first-leader-leaves-nonce.md). |

@@ -33,6 +33,6 @@ Models found these by reading the code, or saw them once. The README's known iss
 - `Manifests` can leave prepared S3 uploads in `layouts` until `graph delete`.
 - A hung checkpoint read through a connector does not try the replica. A link into a hung mount blocks its directory's listing.
 - With one of three coordinators down, a leader whose storage hangs keeps leading, and its job is paused.
-- A leader change while a firewall rejects a worker for over 0.7 s evicts that worker. Workers can be evicted if only the leader's mount works.
+- A leader change while a firewall rejects a worker for over 0.7 s evicts that worker. Workers can be evicted if only the leader has a mount or a permission. A network partition can [exclude workers on both sides](bug-first-leader-leaves-nonce.md).
 - A running job can be shown as `PAUSED` for another job's hung call.
 - Seen once each: an S3 import stayed paused for 140 s on read timeouts; an HDFS output with over 1,000 path components paused its job; a spilling worker was evicted for missing heartbeats.
