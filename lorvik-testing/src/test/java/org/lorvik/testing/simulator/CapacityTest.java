@@ -329,12 +329,15 @@ class CapacityTest {
   }
 
   private static void reportOverdraft(Cluster cluster, Failure.Builder failure) {
-    WorkerNode worker = cluster.workers.getFirst();
+    reportFailure(cluster.workers.getFirst(), 1, failure.setKind(Failure.Kind.MEMORY_OVERDRAFT));
+  }
+
+  static void reportFailure(WorkerNode worker, long jobNumber, Failure.Builder failure) {
     worker.sendToCoordinator(
         WorkerMessage.newBuilder()
-            .setJobNumber(1)
+            .setJobNumber(jobNumber)
             .setEpoch(worker.process.epoch)
-            .setFailure(failure.setKind(Failure.Kind.MEMORY_OVERDRAFT))
+            .setFailure(failure)
             .build());
   }
 
