@@ -174,12 +174,7 @@ final class ClusterState {
   /** Returns whether the worker has partitions that are needed, and are not being recovered. */
   boolean ownsHealthyShards(long incarnation) {
     return unfinishedJobs.stream()
-        .anyMatch(
-            job ->
-                !job.getData().hasOutcome()
-                    && !job.getData()
-                        .getRecoveringShardsList()
-                        .containsAll(job.getShardsOf(incarnation)));
+        .anyMatch(job -> !job.getData().hasOutcome() && job.hasHealthyShardsOn(incarnation));
   }
 
   /** Returns, by number, the last epoch in which each unfinished job was reset on a worker. */
@@ -362,9 +357,13 @@ final class ClusterState {
       List<ReplicatedJob> endedJobs =
           jobs.values().stream().filter(ReplicatedJob::hasEnded).toList();
       if (endedJobs.size() > MAX_RETAINED_JOB_COUNT) {
+        // The retained keys decide which later submissions get a job number, so a replay must use
+        // the rule of the command's release.
         ReplicatedJob expiredJob =
-            Collections.min(
-                endedJobs, Comparator.comparingLong(ended -> ended.getData().getEndNumber()));
+            command.getExpiresInEndOrder()
+                ? Collections.min(
+                    endedJobs, Comparator.comparingLong(ended -> ended.getData().getEndNumber()))
+                : endedJobs.get(endedJobs.getFirst().equals(job) ? 1 : 0);
         jobs.remove(expiredJob.getData().getId());
       }
       selectActiveJob();
