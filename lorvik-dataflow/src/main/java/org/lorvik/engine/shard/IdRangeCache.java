@@ -28,6 +28,7 @@ final class IdRangeCache {
   /** Turns each request into its response. A failed read leaves all requests unchanged. */
   void serveRequests(List<NativeBuffer> requests) {
     loadRanges(requests);
+    boolean[] isUsed = new boolean[ranges.length];
     context.runLoop(
         requests.size(),
         (_, index) -> {
@@ -35,10 +36,19 @@ final class IdRangeCache {
           request.unsealContent();
           for (long position = 0; position < request.getSize() / Long.BYTES; position++) {
             long id = getLong(request.getAddress(), position);
-            IdMap.Range range = Objects.requireNonNull(ranges[idMap.findRange(id)]);
+            int rangeIndex = idMap.findRange(id);
+            IdMap.Range range = Objects.requireNonNull(ranges[rangeIndex]);
             setLong(request.getAddress(), position, range.findIndex(id));
+            if (!isUsed[rangeIndex]) {
+              isUsed[rangeIndex] = true;
+            }
           }
         });
+    for (int index = 0; index < ranges.length; index++) {
+      if (isUsed[index]) {
+        Objects.requireNonNull(ranges[index]).verifySections();
+      }
+    }
   }
 
   /** Frees the ranges that none of {@code shards} answers for. */

@@ -3,6 +3,7 @@ package org.lorvik.engine.placement;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
@@ -73,6 +74,9 @@ public final class MovePlanner {
             .flatMap(Optional::stream)
             .filter(plan -> shouldApplyPlan(plan) && justifiesRelief(plan, reclaimed))
             .toList();
+    if (plans.isEmpty() && needsDraining(current)) {
+      return drainLargestFirst();
+    }
     // The model cannot tell nearly equal plans apart, and each run costs all workers something.
     double minGainMillis =
         plans.stream().mapToDouble(this::predictNetGainMillis).max().orElse(0)
@@ -80,6 +84,17 @@ public final class MovePlanner {
     return plans.stream()
         .filter(plan -> predictNetGainMillis(plan) >= minGainMillis)
         .min(Comparator.comparingInt(List::size));
+  }
+
+  /** The balancer may fill the only worker that can hold a large partition with small ones. */
+  private Optional<List<Placement>> drainLargestFirst() {
+    Map<Boolean, List<Placement>> runsByIsKept =
+        current.stream()
+            .collect(Collectors.partitioningBy(run -> workers.get(run.worker()).acceptsWork()));
+    List<Placement> kept = runsByIsKept.getOrDefault(true, List.of());
+    return new RecoveryPlanner(sizes, workers, kept, runsByIsKept.getOrDefault(false, List.of()))
+        .placeLargestFirst()
+        .map(placed -> Stream.concat(kept.stream(), placed.stream()).toList());
   }
 
   private boolean shouldApplyPlan(List<Placement> plan) {

@@ -156,6 +156,10 @@ public final class RecoveryPlanner {
    * with the least free memory that holds it, and scatters the others.
    */
   public Optional<List<Placement>> placeLargestFirst() {
+    return placeLargestFirst(LARGE_PARTITION_FACTOR).or(() -> placeLargestFirst(1));
+  }
+
+  private Optional<List<Placement>> placeLargestFirst(int largePartitionFactor) {
     List<Placement> singles =
         Arrays.stream(distributor.getPartitions())
             .mapToObj(partition -> new Placement(partition, 1, Placement.NO_WORKER))
@@ -168,7 +172,7 @@ public final class RecoveryPlanner {
     List<Placement> placed = new ArrayList<>();
     for (Placement single : singles) {
       long bytes = sizes.getMemoryBytes(List.of(single));
-      if (bytes <= LARGE_PARTITION_FACTOR * meanBytes) {
+      if (bytes <= largePartitionFactor * meanBytes) {
         break;
       }
       Optional<Integer> owner =
@@ -184,7 +188,7 @@ public final class RecoveryPlanner {
     }
     return createRemainderPlanner(placed, singles.subList(placed.size(), singles.size()))
         .scatterEvenly()
-        .map(rest -> Stream.concat(placed.stream(), rest.stream()).toList());
+        .map(rest -> Stream.concat(Placement.mergeRuns(placed).stream(), rest.stream()).toList());
   }
 
   public double predictStallMillis(RecoveryModel model, List<Placement> plan) {
