@@ -26,6 +26,10 @@ final class ColumnNames {
       Pattern.compile(
           "\\b(time|timestamp|ts|at|date|year|port|lat|latitude|lon|lng|longitude|type|count"
               + "|degree|offset|pos|position|weight)\\b");
+  private static final Pattern INTERVAL_ROLE = Pattern.compile("start|end|from|to");
+  private static final Pattern INTERVAL_QUALIFIER =
+      Pattern.compile(
+          "(valid|validity|effective|window|period|interval|datetime|dt|day|hour|month|epoch|utc)+");
   private static final Pattern IN_LINKS_WORDS =
       Pattern.compile(
           "\\b((in|incoming|inbound|back|reverse)"
@@ -48,6 +52,15 @@ final class ColumnNames {
     /** Returns whether the role word, such as "sender", can also name a property of an edge. */
     boolean isDomainWord() {
       return DOMAIN_WORD.matcher(roleWord).matches();
+    }
+
+    /** Returns whether the role word can also name a bound of an interval. */
+    boolean isIntervalWord() {
+      return INTERVAL_ROLE.matcher(roleWord).matches();
+    }
+
+    boolean isStartOrEnd() {
+      return roleWord.equals("start") || roleWord.equals("end");
     }
 
     boolean isPairedWith(Candidate other) {
@@ -152,7 +165,16 @@ final class ColumnNames {
   /** Returns the names with a role word. Without a separator, as in srcip, it needs a pair. */
   static List<Candidate> parseNames(List<String> names) {
     List<Candidate> candidates = matchNames(names, SEPARATE_ROLE);
-    return candidates.isEmpty() ? retainPairs(matchNames(names, PREFIX_ROLE)) : candidates;
+    if (!candidates.stream().allMatch(name -> name.isAttribute || name.isStartOrEnd())) {
+      return candidates;
+    }
+    // The names start,end and start_time do not hide the pair srcaddr,dstaddr.
+    List<Candidate> prefixed =
+        matchNames(names, PREFIX_ROLE).stream()
+            .filter(name -> candidates.isEmpty() || !(name.isIntervalWord() || name.isAttribute))
+            .filter(name -> candidates.stream().noneMatch(other -> other.index == name.index))
+            .toList();
+    return Stream.concat(candidates.stream(), retainPairs(prefixed).stream()).toList();
   }
 
   private static List<Candidate> matchNames(List<String> names, Pattern pattern) {
@@ -169,12 +191,15 @@ final class ColumnNames {
       } else if (qualified.matches()) {
         String otherWords =
             words.substring(0, qualified.start(2)) + words.substring(qualified.end(2));
+        boolean isIntervalBound =
+            INTERVAL_ROLE.matcher(qualified.group(2)).matches()
+                && INTERVAL_QUALIFIER.matcher(otherWords.replace(" ", "")).matches();
         candidates.add(
             new Candidate(
                 index,
                 qualified.group(2),
                 ID_WORD.matcher(otherWords).replaceAll(""),
-                ATTRIBUTE_WORD.matcher(otherWords).find()));
+                isIntervalBound || ATTRIBUTE_WORD.matcher(otherWords).find()));
       }
     }
     return candidates;

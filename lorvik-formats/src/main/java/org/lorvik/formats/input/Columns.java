@@ -19,7 +19,7 @@ record Columns(int source, int target, int weight, String weightProblem) {
 
   private static final Pattern WEIGHT_NAME =
       Pattern.compile("(edge)?weights?|w|cost|distance|length|value|count");
-  private static final Pattern PANDAS_INDEX_NAME = Pattern.compile("__index_level_\\d+__");
+  private static final Pattern PANDAS_INDEX_NAME = Pattern.compile("indexlevel\\d+");
   private static final Pattern REFERRER_NAME = Pattern.compile("(http)?referr?(er|ing).*");
   private static final Pattern VERTEX_NAME = Pattern.compile("(node|vertex)(id)?|id");
   private static final Pattern PLAUSIBLE_ID =
@@ -144,6 +144,13 @@ record Columns(int source, int target, int weight, String weightProblem) {
         candidates.isEmpty()
             && !file.options.hasIdColumnOption()
             && findMatches(names, REFERRER_NAME).contains(target);
+    // pandas stores its index, the first column of a frame, after the other columns.
+    List<Integer> pandasIndexes = findMatches(names, PANDAS_INDEX_NAME);
+    boolean takesPandasIndexAsTarget =
+        candidates.isEmpty()
+            && !file.options.hasIdColumnOption()
+            && pandasIndexes.contains(target)
+            && !pandasIndexes.contains(source);
     // The source's name settles "sender,received_by", but not "source,cited_by".
     boolean takesInLinksAsTarget =
         !file.options.hasIdColumnOption()
@@ -161,6 +168,7 @@ record Columns(int source, int target, int weight, String weightProblem) {
         || source == target
         || contradictsOrder
         || takesReferrerAsTarget
+        || takesPandasIndexAsTarget
         || takesInLinksAsTarget
         || takesPropertyAsId) {
       throw file.createError(
@@ -211,7 +219,9 @@ record Columns(int source, int target, int weight, String weightProblem) {
           && index != target
           && (namedWeights.contains(index)
               || (isNumeric.test(index)
-                  && !PANDAS_INDEX_NAME.matcher(names.get(index)).matches()
+                  && !PANDAS_INDEX_NAME
+                      .matcher(ColumnNames.normalizeName(names.get(index)))
+                      .matches()
                   && !RowCondition.isFilterColumn(names.get(index), file.options)))) {
         String problem =
             "%s: column '%s' may hold the weights; set the option weight_column to a column or to none"
@@ -220,6 +230,14 @@ record Columns(int source, int target, int weight, String weightProblem) {
       }
     }
     return new Columns(source, target, weight, "");
+  }
+
+  /** Returns whether each id column that no option selects is the only candidate for its role. */
+  boolean areOnlyCandidates(List<Candidate> candidates, InputOptions options) {
+    return (options.hasValue("source_column")
+            || getIndexes(candidates, true).equals(List.of(source)))
+        && (options.hasValue("target_column")
+            || getIndexes(candidates, false).equals(List.of(target)));
   }
 
   List<Integer> listIdColumns() {

@@ -10,6 +10,7 @@ final class DateFormats {
       "(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?"
           + "|oct(ober)?|nov(ember)?|dec(ember)?)";
   private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d" + TIME);
+  private static final Pattern ISO_DATE_AND_DIGIT = Pattern.compile("\\d{4}-\\d\\d-\\d\\d\\D++\\d");
   private static final Pattern ISO_MONTH = Pattern.compile("(19|20)\\d\\d-(0[1-9]|1[0-2])");
   private static final Pattern SORTABLE_DATE =
       Pattern.compile("\\d{4}[-/.]\\d\\d[-/.]\\d\\d" + TIME);
@@ -29,6 +30,10 @@ final class DateFormats {
     return ISO_DATE.matcher(text).matches()
         || ISO_MONTH.matcher(text).matches()
         || isOtherDate(text);
+  }
+
+  static boolean hasDigitsAfterIsoDate(String text) {
+    return ISO_DATE_AND_DIGIT.matcher(text).lookingAt();
   }
 
   /** Returns whether {@code literal} is a date whose text order with {@code value} is arbitrary. */

@@ -19,6 +19,10 @@ final class Delimiters {
   private static final Pattern NUMBERS = Pattern.compile("[-+.\\deE\\s]++(#.*)?");
   private static final Pattern TAB_SEPARATED_FIELDS = Pattern.compile("\\S++(\t\\S++)++\t?");
 
+  /** Matches a line whose first tab adjoins another delimiter. */
+  private static final Pattern PADDED_DELIMITER =
+      Pattern.compile("[^\t]+(?:([,;|]) *+\t|\t *+([,;|])).+");
+
   private Delimiters() {}
 
   /** Returns the value of the option delimiter that selects {@code delimiter}. */
@@ -79,6 +83,35 @@ final class Delimiters {
         layout.delimiter =
             guessDelimiter(options, lines.stream().map(Delimiters::maskQuotedFields).toList());
       }
+    }
+  }
+
+  /**
+   * Refuses tab as a guessed delimiter if it pads the same other delimiter in each sampled line.
+   */
+  static void checkTabPadding(InputFile file, TextLayout layout) {
+    if (layout.delimiter != '\t' || file.options.isVertexFile()) {
+      return;
+    }
+    List<String> lines =
+        layout.delimiterSample.stream()
+            .map(String::trim)
+            .filter(line -> line.contains("\t"))
+            .toList();
+    List<String> others =
+        lines.stream()
+            .map(PADDED_DELIMITER::matcher)
+            .map(line -> line.matches() ? line.replaceFirst("$1$2") : "")
+            .distinct()
+            .toList();
+    // A shard may start with the links of one URL that ends with punctuation.
+    boolean hasOneUrl =
+        lines.stream().map(line -> line.substring(0, line.indexOf('\t'))).distinct().count() == 1
+            && lines.getFirst().contains("://");
+    if (others.size() == 1 && !others.getFirst().isEmpty() && !hasOneUrl) {
+      throw file.createError(
+          "the '%s' beside each tab may be the delimiter or part of an id; set the option delimiter to '%1$s' or to tab"
+              .formatted(others.getFirst()));
     }
   }
 

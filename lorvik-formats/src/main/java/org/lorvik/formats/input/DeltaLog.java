@@ -52,11 +52,13 @@ final class DeltaLog {
 
   record Schema(@Nullable List<Field> fields) {}
 
-  record Field(@Nullable String name) {}
+  /** {@code type} is a string, or a map for a nested type. */
+  record Field(@Nullable String name, @Nullable Object type) {}
 
   private final String table;
   private final Map<String, FileAction> filesByLocation = new HashMap<>();
   private List<String> columnNames = List.of();
+  private List<String> instantColumnNames = List.of();
   private boolean isPartitioned;
 
   private DeltaLog(String table) {
@@ -95,6 +97,11 @@ final class DeltaLog {
   /** Returns the columns of the current schema, of which an older file may lack some. */
   List<String> getColumnNames() {
     return columnNames;
+  }
+
+  /** Returns the columns of the type timestamp, which unlike timestamp_ntz is no local time. */
+  List<String> getInstantColumnNames() {
+    return instantColumnNames;
   }
 
   private void applyCommit(String location, String text) {
@@ -156,6 +163,11 @@ final class DeltaLog {
       columnNames =
           schema.fields().stream()
               .filter(Objects::nonNull)
+              .map(field -> String.valueOf(field.name()))
+              .toList();
+      instantColumnNames =
+          schema.fields().stream()
+              .filter(field -> field != null && Objects.equals(field.type(), "timestamp"))
               .map(field -> String.valueOf(field.name()))
               .toList();
     }

@@ -31,6 +31,12 @@ final class HivePartitions {
   /** An internal option: the file's directory relative to its table. Older splits lack it. */
   private static final String TABLE_DIRECTORY_OPTION = "table_directory";
 
+  /** An internal option: the first two columns in the schema of the file's partitioned table. */
+  private static final String LEADING_COLUMNS_OPTION = "leading_columns";
+
+  /** An internal option: the filter's columns whose type in the file's table is an instant. */
+  private static final String INSTANT_COLUMNS_OPTION = "instant_columns";
+
   /** Keys that divide a table by time or size, and so are neither ids nor weights. */
   private static final Pattern BATCH_KEY =
       Pattern.compile(
@@ -124,6 +130,9 @@ final class HivePartitions {
     if (entry == null) {
       return options;
     }
+    if (entry.path().contains("=")) {
+      options = addSchemaOptions(entry, options);
+    }
     String columns =
         entry.columnNames().stream()
             .filter(
@@ -136,6 +145,27 @@ final class HivePartitions {
         ? options
         : options.withValue(
             TABLE_DIRECTORY_OPTION, entry.path().substring(0, entry.path().lastIndexOf('/') + 1));
+  }
+
+  private static InputOptions addSchemaOptions(ListedFile.TableEntry entry, InputOptions options) {
+    return options
+        .withValue(
+            LEADING_COLUMNS_OPTION,
+            entry.columnNames().stream().limit(2).collect(Collectors.joining("\n")))
+        .withValue(
+            INSTANT_COLUMNS_OPTION,
+            entry.instantColumnNames().stream()
+                .filter(name -> RowCondition.isFilterColumn(name, options))
+                .collect(Collectors.joining("\n")));
+  }
+
+  /** Returns an empty list unless {@code file} belongs to a partitioned Delta Lake table. */
+  static List<String> listLeadingColumns(InputFile file) {
+    return file.options.getValue(LEADING_COLUMNS_OPTION).lines().toList();
+  }
+
+  static boolean isInstantColumn(InputFile file, String name) {
+    return file.options.getValue(INSTANT_COLUMNS_OPTION).lines().anyMatch(name::equalsIgnoreCase);
   }
 
   static boolean isTableFile(InputOptions fileOptions) {

@@ -14,7 +14,7 @@ import org.lorvik.storage.Storage;
  */
 record ListedFile(FileStatus status, String target, @Nullable TableEntry tableEntry) {
   /** The file's {@code path} relative to its table, and the columns of the table's schema. */
-  record TableEntry(String path, List<String> columnNames) {}
+  record TableEntry(String path, List<String> columnNames, List<String> instantColumnNames) {}
 
   String location() {
     return status.location();

@@ -1,9 +1,11 @@
 package org.lorvik.formats.input;
 
+import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -101,10 +103,31 @@ final class ParquetReader implements Closeable {
         table.getProjection(),
         RowGroupPredicate.byteRange(startOffset, endOffset),
         (batch, firstRow) -> {
+          if (previousRowCount + firstRow == 0
+              && TimeIntervals.mayBeInterval(file.options, table.names, table.columns)) {
+            TimeIntervals.checkIds(file, table.names, table.columns, sampleIds(table, batch));
+          }
           new ParquetRows(file, previousRowCount + firstRow + 1, table, batch, output)
               .readBatch(batch.getRecordCount());
           return true;
         });
+  }
+
+  /** Returns nothing unless both id columns are stored, with one number or string per row. */
+  private static List<String> sampleIds(ParquetTable table, ColumnReaders batch) {
+    List<String> ids = new ArrayList<>();
+    for (int index : table.columns.listIdColumns()) {
+      if (table.hasBinaryIdColumn()
+          || !(table.openColumn(batch, index) instanceof ParquetColumn column)
+          || column.isList()) {
+        return List.of();
+      }
+      column.loadBatch();
+      for (int row = 0; row < Math.min(batch.getRecordCount(), TextSample.MAX_ROW_COUNT); row++) {
+        ids.add(column.getText(row));
+      }
+    }
+    return ids;
   }
 
   private InputReading describeReading(ParquetTable table) {

@@ -53,7 +53,7 @@ final class ParquetTable {
     if (names.size() < 2 && !file.options.isVertexFile()) {
       throw file.createError("expected at least 2 columns, but found " + names.size());
     }
-    columns = checkLinkKeys(Columns.resolve(file, nameAdjacencyColumns(), this::isNumber));
+    columns = checkLinkKeys(resolveColumns());
     filter.markStringIds(columns, file.options);
     if (!file.options.hasIdColumnOption() && isInLinkList(columns.target())) {
       throw file.createError(
@@ -81,6 +81,30 @@ final class ParquetTable {
   static String getColumnName(ColumnSchema column) {
     String path = column.fieldPath().toString();
     return column.maxRepetitionLevel() == 0 ? path : LIST_LEVELS.matcher(path).replaceAll("");
+  }
+
+  /** A partition key has a position only in the schema of a Delta Lake table. */
+  private Columns resolveColumns() {
+    List<String> roleNames = nameAdjacencyColumns();
+    Columns selected = Columns.resolve(file, roleNames, this::isNumber);
+    if (file.options.isVertexFile()
+        || file.options.hasIdColumnOption()
+        || selected.listIdColumns().stream().allMatch(this::isStored)
+        || !ColumnNames.parseNames(selected.listIdColumns().stream().map(roleNames::get).toList())
+            .isEmpty()) {
+      return selected;
+    }
+    List<String> idNames = selected.listIdColumns().stream().map(names::get).toList();
+    List<String> leadingNames = HivePartitions.listLeadingColumns(file);
+    if (!leadingNames.containsAll(idNames)) {
+      throw file.createError(
+          "cannot tell which of %s is the source, since the partition key '%s' has no position; set the options source_column and target_column"
+              .formatted(idNames, idNames.getLast()));
+    }
+    return leadingNames.equals(idNames)
+        ? selected
+        : new Columns(
+            selected.target(), selected.source(), selected.weight(), selected.weightProblem());
   }
 
   /** Refuses an ambiguous key of a link's target as an id, and makes it a problem as a weight. */
@@ -117,11 +141,24 @@ final class ParquetTable {
    */
   boolean guessesIdColumnInsteadOf(String indexName) {
     return columns.listIdColumns().stream().map(names::get).noneMatch(indexName::equals)
-        && (ColumnNames.parseNames(List.of(indexName)).stream().anyMatch(this::outranksIdColumn)
-            || hasUnequalQualifiers()
+        && (conflictsWithRangeIndex(indexName)
             || (!Columns.hasKnownNames(names, file.options)
                 && (isSelectedByPosition(columns.source(), "source_column")
                     || isSelectedByPosition(columns.target(), "target_column"))));
+  }
+
+  /** Returns whether a range index, which is no column, would change the selection as a column. */
+  private boolean conflictsWithRangeIndex(String indexName) {
+    if (names.contains(indexName)
+        || (ColumnNames.parseNames(List.of(indexName)).stream().noneMatch(this::outranksIdColumn)
+            && !hasUnequalQualifiers())) {
+      return false;
+    }
+    List<String> allNames = Stream.concat(names.stream(), Stream.of(indexName)).toList();
+    return !columns.areOnlyCandidates(
+        ColumnNames.findCandidates(
+            allNames, false, index -> index == names.size() || isNumber(index)),
+        file.options);
   }
 
   /** Returns true for a {@code name} such as source, if source_type or id has its role. */

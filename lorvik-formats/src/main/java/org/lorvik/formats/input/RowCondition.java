@@ -35,13 +35,15 @@ final class RowCondition {
   private static final Pattern NUMERIC_PREFIX = Pattern.compile("[-+.\\p{Sc}]*+\\d");
   // The end of T11-30 is no offset.
   private static final String ZONE =
-      "(?<zone>(?: ?Z| UTC| GMT| ?(?<offset>(?:\\+|(?<![T ]\\d\\d)-)\\d\\d(?::?\\d\\d)?)"
-          + "| (?<name>[A-Z]{3,5}(?:[-+][\\d:]+)?|[A-Z]\\w+/[\\w/+-]+))"
-          + "(?: [A-Z]{3,5}| [-+]\\d{2,4}|\\[[\\w/+-]+])?\\z)?";
+      "(?<zone>(?: ?[Zz]| ?(?:Etc/)?(?:UTC|GMT)| ?(?<offset>(?:\\+|(?<![T"
+          + " ]\\d\\d)-)\\d\\d(?::?\\d\\d)?)|"
+          + " (?<name>[A-Z]{3,5}(?:[-+][\\d:]+)?|[A-Z]\\w+/[\\w/+-]+))(?: [A-Z]{3,5}|"
+          + " [A-Z]\\w+/[\\w/+-]+| \\([\\w ]+\\)| [-+]\\d{2,4}|\\[[\\w/+-]+])?\\z)?";
   private static final Pattern TIMESTAMP =
       Pattern.compile(
-          "\\d{4}-\\d\\d-\\d\\d[T ](\\d\\d|\\d(?=:|\\z))"
-              + "(?::(\\d\\d)(?::(\\d\\d)(?:\\.(\\d{1,9}))?)?)?"
+          "\\d{4}-\\d\\d-\\d\\d[T ](\\d\\d|\\d(?=:|\\z| ?[AP]M))"
+              + "(?::(\\d\\d)(?::(\\d\\d)(?:[.,](\\d{1,9})0*+)?)?)?"
+              + "(?i: ?(?<meridiem>[AP])\\.?M\\b\\.?)?"
               + ZONE);
   private static final String ZERO_FRACTION = "000000000";
   private static final String MIDNIGHT = "T00:00:00." + ZERO_FRACTION;
@@ -55,6 +57,10 @@ final class RowCondition {
   private final String decimalSeparator;
   private final List<Predicate<String>> alternatives = new ArrayList<>();
   private final Set<String> listedTexts = new HashSet<>();
+
+  /** The normalized literals that {@link #TIMESTAMP} matches in full. */
+  private final List<String> isoLiterals;
+
   private final Map<String, Boolean> resultsByValue = new HashMap<>();
 
   /** Whether the column holds string ids, which equal only their own spelling. */
@@ -62,6 +68,9 @@ final class RowCondition {
 
   /** Whether the column's type is boolean, so that its values have no spelling. */
   boolean hasBooleanType;
+
+  /** Whether the column holds instants, so that a value without a zone is no local time. */
+  boolean hasInstantType;
 
   private RowCondition(String columnName, String operator, String literals, InputOptions options) {
     decimalSeparator = options.getValue("decimal_separator");
@@ -72,6 +81,11 @@ final class RowCondition {
       alternatives.add(createPredicate(operator.substring(isNegated ? 1 : 0), literal.group()));
     }
     hasDateLiteral = listedTexts.stream().anyMatch(DateFormats::isDate);
+    isoLiterals =
+        listedTexts.stream()
+            .filter(TIMESTAMP.asMatchPredicate())
+            .map(RowCondition::normalizeTimestamp)
+            .toList();
     if (alternatives.size() > 1 && operator.matches("[<>]=?")) {
       throw new InvalidInputException(
           "the filter compares column '%s' with the list %s, but %s requires one value; write decimals with a point"
@@ -227,6 +241,20 @@ final class RowCondition {
           "the filter compares '%s' in column '%s' with the date %s; write the dates of both as YYYY-MM-DD"
               .formatted(InputReading.truncateValue(value), columnName, literalText));
     }
+    if (!hasStringIds && hasTimeConflict(value, literalText)) {
+      throw InvalidValueException.createAmbiguityError(
+          "the filter compares '%s' in column '%s' with a time in another format; write the filter's time in the column's format, or both as YYYY-MM-DDThh:mm:ss"
+              .formatted(InputReading.truncateValue(value), columnName));
+    }
+  }
+
+  /** Returns whether the dates are equal, and only one of the two times has a known format. */
+  private boolean hasTimeConflict(String value, String literalText) {
+    return value.regionMatches(0, literalText, 0, DATE_LENGTH)
+        && !listedTexts.contains(value)
+        && DateFormats.hasDigitsAfterIsoDate(value)
+        && DateFormats.hasDigitsAfterIsoDate(literalText)
+        && TIMESTAMP.matcher(value).matches() != isoLiterals.contains(literalText);
   }
 
   private void checkZoneOffset(String value, String literalOffset) {
@@ -234,6 +262,14 @@ final class RowCondition {
     if (!offset.isEmpty() && !offset.equals(literalOffset)) {
       throw InvalidValueException.createAmbiguityError(
           "the filter compares '%s' in column '%s' with a time in the zone %s; write the filter's time in the column's zone, or without a zone"
+              .formatted(InputReading.truncateValue(value), columnName, literalOffset));
+    }
+    if (hasInstantType
+        && offset.isEmpty()
+        && !isNull(value)
+        && !literalOffset.matches("(\\+0000)?")) {
+      throw InvalidValueException.createAmbiguityError(
+          "the filter compares the partition value '%s' of column '%s', which omits its writer's zone, with a time in the zone %s; convert the filter's time to the writer's zone, usually UTC, and omit the zone"
               .formatted(InputReading.truncateValue(value), columnName, literalOffset));
     }
   }
@@ -262,10 +298,11 @@ final class RowCondition {
     if (!timestamp.lookingAt()) {
       return text;
     }
+    int hour = parseHour(timestamp);
     String fraction = Objects.requireNonNullElse(timestamp.group(4), "");
     String time =
-        (timestamp.group(1).length() == 1 ? "T0" : "T")
-            + timestamp.group(1)
+        (hour < 10 ? "T0" : "T")
+            + hour
             + ":"
             + Objects.requireNonNullElse(timestamp.group(2), "00")
             + ":"
@@ -275,6 +312,14 @@ final class RowCondition {
             + ZERO_FRACTION.substring(fraction.length())
             + text.substring(timestamp.end());
     return text.substring(0, DATE_LENGTH) + (time.equals(MIDNIGHT) ? "" : time);
+  }
+
+  private static int parseHour(Matcher timestamp) {
+    int hour = Integer.parseInt(timestamp.group(1));
+    String meridiem = timestamp.group("meridiem");
+    return meridiem == null || hour > 12
+        ? hour
+        : hour % 12 + (meridiem.equalsIgnoreCase("P") ? 12 : 0);
   }
 
   private static boolean isNumber(String value) {

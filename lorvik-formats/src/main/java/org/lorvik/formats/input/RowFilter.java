@@ -22,6 +22,7 @@ record RowFilter(List<Term> terms, boolean rejectsFile) {
     for (RowCondition condition : RowCondition.parseFilter(file.options)) {
       String name = findName(names, condition.columnName);
       String value = names.contains(name) ? null : HivePartitions.findValue(file, name);
+      condition.hasInstantType = HivePartitions.isInstantColumn(file, name);
       if (value == null) {
         storedConditions.add(condition);
       } else if (HivePartitions.rejectsValue(condition, value, file.options, file.location)) {

@@ -23,16 +23,16 @@ final class TableDetector {
   private static final Pattern LIST =
       Pattern.compile("\\[(?![\\p{XDigit}.]*+:[\\p{XDigit}:.]*+]).*]");
 
-  /** Matches the seconds or milliseconds since 1970 of the years 2001 to 2033. */
-  private static final Pattern UNIX_TIME = Pattern.compile("1\\d{9}(\\d{3}|\\.\\d+)?");
-
   /** Matches a line of md5sum, sha256sum and similar tools. */
   private static final Pattern CHECKSUM_LINE =
       Pattern.compile("\\p{XDigit}{32,128} [ *](?!\\p{XDigit}++(\\s|$)).+");
 
-  /** Matches tab-separated fields of a line such as {@code 1: 2 3} or {@code (1, 2)}. */
+  /**
+   * Matches tab-separated fields of a line such as {@code 1: 2 3}, {@code (1, 2)} or {@code
+   * Edge(1,2)}.
+   */
   private static final Pattern PUNCTUATED_ROW =
-      Pattern.compile("[^\t]*:(\t.*)?|[(\\[][^\t)\\]]*\t.*[)\\]]");
+      Pattern.compile("[^\t]*:(\t.*)?|\\w*+[(\\[][^\t)\\]]*\t.*[)\\]]");
 
   private final InputFile file;
   private final InputOptions options;
@@ -61,6 +61,7 @@ final class TableDetector {
   void detectTable() throws IOException {
     detectTitleAndDelimiter();
     detectFormat();
+    Delimiters.checkTabPadding(file, layout);
     sample.readRows(layout);
     layout.sampledIdType = Optional.empty();
     if (rows.isEmpty() || sample.lines.isEmpty()) {
@@ -92,6 +93,9 @@ final class TableDetector {
     if (!hasFixedColumns && !rows.isEmpty()) {
       layout.textWeightColumn = findTextWeightColumn();
       checkTimestampWeights();
+      if (TimeIntervals.mayBeInterval(options, layout.header, layout.columns)) {
+        TimeIntervals.checkIds(file, layout.header, layout.columns, getSampledIds());
+      }
       headerDetector.checkHeaderWidth(rows);
       headerDetector.checkHeaderUnderline(rows.getFirst());
     }
@@ -128,7 +132,7 @@ final class TableDetector {
     if (layout.header.isEmpty()
         && !options.hasValue("weight_column")
         && weights.size() > 1
-        && weights.stream().allMatch(UNIX_TIME.asMatchPredicate())) {
+        && weights.stream().allMatch(TimeIntervals.UNIX_TIME.asMatchPredicate())) {
       layout.columns =
           new Columns(
               columns.source(),

@@ -61,7 +61,9 @@ final class TableFormats {
       } else if (table.get().getCurrentFiles().contains(location)) {
         InputSnapshot.pinCommittedVersion(storage, file.status());
         String path = location.substring(table.get().getTableLocation().length() + 1);
-        var entry = new ListedFile.TableEntry(path, table.get().getColumnNames());
+        var entry =
+            new ListedFile.TableEntry(
+                path, table.get().getColumnNames(), table.get().getInstantColumnNames());
         currentFiles.add(new ListedFile(file.status(), file.target(), entry));
       }
     }

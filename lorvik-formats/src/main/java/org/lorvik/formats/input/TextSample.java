@@ -12,7 +12,7 @@ final class TextSample {
   private static final Pattern NUMERIC_ID =
       Pattern.compile("[-+]?\\d++(\\.\\d++)?([eE][-+]?\\d+)?");
   static final Pattern INFINITY = Pattern.compile("(?i)[-+]?inf(inity)?");
-  private static final int MAX_ROW_COUNT = 64;
+  static final int MAX_ROW_COUNT = 64;
   private static final int MAX_FIELD_COUNT = 4096;
   private static final long MAX_CHARACTER_COUNT = 1 << 16;
 

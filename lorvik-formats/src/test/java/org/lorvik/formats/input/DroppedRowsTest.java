@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import net.jqwik.api.ForAll;
@@ -90,6 +91,15 @@ class DroppedRowsTest {
           c<=2026-01-15T11:00 | 2026-01-15 11:00:00-05:00 | true
           c=2026-01-15T11:00+02 | 2026-01-15 11:00:00+02:00 | true
           c=2026-01-15T11-30 | 2026-01-15T11-45 | false
+          c<2026-01-15T11:30 | 2026-01-15 1:45:00 PM | false
+          c=2026-01-15     | 2026-01-15 12:00 a.m. | true
+          c=2026-01-15T13:00 | 2026-01-15 13:00 America/Lima | true
+          c<=2026-01-15T10:45 | 2026-01-15 10:45:00,000 | true
+          c<=2026-01-15T11:00Z | 2026-01-15 11:00:00 Etc/UTC | true
+          c<=2026-01-15T11:00 | 2026-01-15 11:00:00 +0200 (CEST) | true
+          c>=2026-01-15    | 2026-01-15_13:45:00 | true
+          c>2026-01-15_13:00 | 2026-01-15_13:45:00 | true
+          c<2026-01-15T11-30 | 2026-01-15T11-45-00 | false
           c=2026-01-15     | 10.0.0.1          | false
           c=2026-01-15     | v2                | false
           c>=2026-01-15    | infinity          | true
@@ -116,6 +126,29 @@ class DroppedRowsTest {
       assertThat(condition.acceptsValue(formatTimestamp(value, random)))
           .as("%s <= %s", value, literal)
           .isEqualTo(!value.isAfter(literal));
+    }
+  }
+
+  @Property(seed = "1", tries = 500)
+  void ordersTimesOfTwelveHourClock(@ForAll Random random) {
+    LocalDateTime literal = LocalDateTime.of(2026, 1, 15, random.nextInt(24), 30);
+    LocalDateTime value = literal.withHour(random.nextInt(24));
+    String format = List.of("hh:mm:ss a", "h:mma", "h:mm:ss,SSS a 'UTC'").get(random.nextInt(3));
+    String text = value.format(DateTimeFormatter.ofPattern("yyyy-MM-dd " + format, Locale.US));
+    assertThat(parseFilter("c<=" + literal).getFirst().acceptsValue(text))
+        .isEqualTo(!value.isAfter(literal));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_13:45:00", "T13-45-00", "T134500", " 13.45", "-13", " 01:45 nachm."})
+  void refusesTimeInAnotherFormat(String time) {
+    for (String operator : List.of("<", ">=", "=", "!=")) {
+      RowCondition iso = parseFilter("c" + operator + "2026-01-15T13:45").getFirst();
+      RowCondition other = parseFilter("c" + operator + "'2026-01-15" + time + "'").getFirst();
+      assertThatThrownBy(() -> iso.acceptsValue("2026-01-15" + time))
+          .hasMessageContaining("another format");
+      assertThatThrownBy(() -> other.acceptsValue("2026-01-15 13:45"))
+          .hasMessageContaining("another format");
     }
   }
 

@@ -78,6 +78,14 @@ class TextEvidenceTest {
           dst_ip,dst_port,src_ip,src_port / b,80,a,99 ! a>b
           source,target,source_name,target_name / a,b,x,y ! a>b
           src,dst,start_time,end_time / 1,2,8,9 ! 1>2
+          src_ip,dst_ip,valid_from,valid_to / 1,2,8,9 ! 1>2
+          srcaddr,dstaddr,start_time,end_time / 1,2,8,9 ! 1>2
+          trip_id,bike_id,start,end / 8,9,1,2 ! 1>2
+          mail_id,thread_id,from,to / 8,9,1700000001,1700000002 ! 1700000001>1700000002
+          start_station,end_station,startx,endx / a,b,8,9 ! a>b
+          from,to / 2026-01-01,2026-01-02 ! 2026-01-01>2026-01-02
+          s://a,\ts://b / s://a,\ts://c ! s://a,>s://b s://a,>s://c
+          f(x)\tg(x) / g(x)\th(x) ! f(x)>g(x) g(x)>h(x)
           source,target,from_cache / a,b,yes ! a>b
           :START_ID(Account),:END_ID(Account) / a1,a2 / a2,a3 ! a1>a2 a2>a3
           :END_ID,:START_ID,weight:float,:TYPE / b,a,2,KNOWS ! a>b:2.0
@@ -284,6 +292,42 @@ class TextEvidenceTest {
     Collections.shuffle(values, random);
     String header = String.join(",", values.stream().map(namesByValue::get).toList());
     assertEdges(header + " / " + String.join(",", values), "", "1>2:3.0");
+  }
+
+  @Property(tries = 200, seed = "4")
+  void refusesTimeIntervalAsIds(@ForAll Random random) throws IOException {
+    String names =
+        List.of("start,end", "call_start,call_end", "Start Of Lease,End Of Lease")
+            .get(random.nextInt(3));
+    String times =
+        List.of(
+                "2026-01-01,",
+                "1/2/2026 10:00,1/3/2026 9:00",
+                "9:30,10:00",
+                "1700000000,1700000060")
+            .get(random.nextInt(4));
+    String text =
+        random.nextBoolean()
+            ? "a_id,b_id," + names + " / 1,2," + times
+            : names + ",a_id,b_id / " + times + ",1,2";
+    assertError(text, "", "source_column");
+    assertEdges(text, "source_column=a_id target_column=b_id", "1>2");
+  }
+
+  @Property(tries = 100, seed = "5")
+  void refusesDelimiterBesideEveryTab(@ForAll Random random) throws IOException {
+    char delimiter = ",;|".charAt(random.nextInt(3));
+    String separator =
+        List.of("%c\t", "\t%c", "%c \t", "\t%c\t").get(random.nextInt(4)).formatted(delimiter);
+    String text = "a.org_b.org / b.org_c.org".replace("_", separator);
+    assertError(text, "", "set the option delimiter");
+    assertEdges(text, "delimiter=" + delimiter, "a.org>b.org b.org>c.org");
+  }
+
+  @Test
+  void refusesPrintedObjectsAsRows() {
+    assertError("Edge(1,2) / Edge(2,3)", "", "id_type=string");
+    assertError("Row(src=1, dst=2) / Row(src=2, dst=3)", "header=false", "id_type=string");
   }
 
   @Test

@@ -1,0 +1,62 @@
+package org.lorvik.formats.input;
+
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Refuses id columns such as {@code start,end} whose values show that they bound a time interval.
+ */
+final class TimeIntervals {
+  /** Matches the seconds or milliseconds since 1970 of the years 2001 to 2033. */
+  static final Pattern UNIX_TIME = Pattern.compile("1\\d{9}(\\d{3}|\\.\\d+)?");
+
+  private static final Pattern TIME_OF_DAY =
+      Pattern.compile("[0-2]?\\d(:[0-5]\\d){1,2}(\\.\\d+)?( ?[AP]M)?");
+  private static final Pattern ID_NAME = Pattern.compile(".*(\\bid|node|vertex)\\b.*");
+
+  private TimeIntervals() {}
+
+  /** Returns whether names such as start,end selected {@code columns}, and two others remain. */
+  static boolean mayBeInterval(InputOptions options, List<String> names, Columns columns) {
+    if (options.isVertexFile()
+        || options.hasIdColumnOption()
+        || names.size() < (columns.weight() == Columns.NONE ? 4 : 5)) {
+      return false;
+    }
+    List<String> idNames = columns.listIdColumns().stream().map(names::get).toList();
+    return idNames.stream().map(ColumnNames::separateWords).noneMatch(ID_NAME.asMatchPredicate())
+        && ColumnNames.parseNames(idNames).stream()
+                .filter(ColumnNames.Candidate::isIntervalWord)
+                .count()
+            == 2;
+  }
+
+  /**
+   * Throws if all {@code sampledIds} are times. Integers can be ids too, so they are times only as
+   * start and end, beside two columns with names such as user_id,friend_id.
+   */
+  static void checkIds(
+      InputFile file, List<String> names, Columns columns, List<String> sampledIds) {
+    boolean allowsUnixTime =
+        ColumnNames.parseNames(names).stream()
+                .anyMatch(name -> name.index() == columns.source() && name.isStartOrEnd())
+            && IntStream.range(1, names.size())
+                .anyMatch(index -> Columns.areIdColumnNames(names.subList(index - 1, index + 1)));
+    List<String> ids =
+        sampledIds.stream().filter(id -> !id.isEmpty() && !TextIds.isNullMarker(id)).toList();
+    if (!ids.isEmpty()
+        && ids.stream()
+            .allMatch(id -> isTime(id) || (allowsUnixTime && UNIX_TIME.matcher(id).matches()))) {
+      throw file.createError(
+          "the columns '%s' and '%s' of %s seem to hold times, not ids; set the options source_column and target_column"
+              .formatted(names.get(columns.source()), names.get(columns.target()), names));
+    }
+  }
+
+  private static boolean isTime(String value) {
+    return DateFormats.isDate(value)
+        || DateFormats.hasDigitsAfterIsoDate(value)
+        || TIME_OF_DAY.matcher(value).matches();
+  }
+}
