@@ -11,6 +11,7 @@ Models found these by reading the code, or saw them once. The README's known iss
 - `DelimiterCheck` compares an edge list's other delimiters on at most 16,384 lines of a split.
 - If one file of an input is in a Delta Lake table, the second listing is skipped for all of it. A directory key above the input with the name of a stored filter column can disable the checks for unfinished writers.
 - The header `id,source,cost` makes `id` the target.
+- Parquet columns `url,target` below `source=wiki/` take the key as the source, and the CSV header `,key,value` takes pandas' row number.
 - One fault run left a claim on a bare mount point, for an unknown reason.
 
 ## Failed jobs and dead processes

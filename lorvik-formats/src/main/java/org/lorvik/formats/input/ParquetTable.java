@@ -104,7 +104,10 @@ final class ParquetTable {
     return leadingNames.equals(idNames)
         ? selected
         : new Columns(
-            selected.target(), selected.source(), selected.weight(), selected.weightProblem());
+            /* source= */ selected.target(),
+            /* target= */ selected.source(),
+            selected.weight(),
+            selected.weightProblem());
   }
 
   /** Refuses an ambiguous key of a link's target as an id, and makes it a problem as a weight. */
