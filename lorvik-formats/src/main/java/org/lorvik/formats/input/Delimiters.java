@@ -19,9 +19,9 @@ final class Delimiters {
   private static final Pattern NUMBERS = Pattern.compile("[-+.\\deE\\s]++(#.*)?");
   private static final Pattern TAB_SEPARATED_FIELDS = Pattern.compile("\\S++(\t\\S++)++\t?");
 
-  /** Matches a line whose first tab adjoins another delimiter. */
+  /** Matches a line whose first tab adjoins another delimiter, unless that is a whole field. */
   private static final Pattern PADDED_DELIMITER =
-      Pattern.compile("[^\t]+(?:([,;|]) *+\t|\t *+([,;|])).+");
+      Pattern.compile("[^\t]+(?:([,;|]) *+\t|\t *+([,;|])(?!\t)).+");
 
   private Delimiters() {}
 

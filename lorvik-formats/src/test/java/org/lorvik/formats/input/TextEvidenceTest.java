@@ -86,6 +86,7 @@ class TextEvidenceTest {
           from,to / 2026-01-01,2026-01-02 ! 2026-01-01>2026-01-02
           s://a,\ts://b / s://a,\ts://c ! s://a,>s://b s://a,>s://c
           f(x)\tg(x) / g(x)\th(x) ! f(x)>g(x) g(x)>h(x)
+          source\t|\ttarget / a\t|\tb ! a>b
           source,target,from_cache / a,b,yes ! a>b
           :START_ID(Account),:END_ID(Account) / a1,a2 / a2,a3 ! a1>a2 a2>a3
           :END_ID,:START_ID,weight:float,:TYPE / b,a,2,KNOWS ! a>b:2.0
@@ -317,8 +318,7 @@ class TextEvidenceTest {
   @Property(tries = 100, seed = "5")
   void refusesDelimiterBesideEveryTab(@ForAll Random random) throws IOException {
     char delimiter = ",;|".charAt(random.nextInt(3));
-    String separator =
-        List.of("%c\t", "\t%c", "%c \t", "\t%c\t").get(random.nextInt(4)).formatted(delimiter);
+    String separator = List.of("%c\t", "\t%c", "%c \t").get(random.nextInt(3)).formatted(delimiter);
     String text = "a.org_b.org / b.org_c.org".replace("_", separator);
     assertError(text, "", "set the option delimiter");
     assertEdges(text, "delimiter=" + delimiter, "a.org>b.org b.org>c.org");
