@@ -174,12 +174,18 @@ final class ClusterState {
   /** Returns whether the worker has partitions that are needed, and are not being recovered. */
   boolean ownsHealthyShards(long incarnation) {
     return unfinishedJobs.stream()
-        .anyMatch(
-            job ->
-                !job.getData().hasOutcome()
-                    && !job.getData()
-                        .getRecoveringShardsList()
-                        .containsAll(job.getShardsOf(incarnation)));
+        .anyMatch(job -> !job.getData().hasOutcome() && job.hasHealthyShardsOn(incarnation));
+  }
+
+  /** Returns, by number, the last epoch in which each unfinished job was reset on a worker. */
+  Map<Long, Long> getResetEpochs(long incarnation) {
+    Map<Long, Long> epochs = new LinkedHashMap<>();
+    for (ReplicatedJob job : unfinishedJobs) {
+      if (job.getData().containsResetEpochs(incarnation)) {
+        epochs.put(job.getData().getNumber(), job.getData().getResetEpochsOrThrow(incarnation));
+      }
+    }
+    return epochs;
   }
 
   Collection<ReplicatedJob> getJobs() {
