@@ -79,7 +79,8 @@ final class FencingTest extends FaultTestBase {
     cluster.sendSignal(job, "c0", Signal.STOP);
     cluster.sendSignal(job, staleWorker, Signal.CONT);
     long stalePid = getPid(staleWorker);
-    Polling.waitUntil(staleWorker + " has resumed", () -> gate.hasResumed(REDO_SUPERSTEP, stalePid));
+    Polling.waitUntil(
+        staleWorker + " has resumed", () -> gate.hasResumed(REDO_SUPERSTEP, stalePid));
     awaitIdleWorker(staleWorker);
     cluster.sendSignal(job, "c0", Signal.CONT);
     if (algorithm.equals("pagerank")) {
