@@ -23,7 +23,7 @@ With the bounds checker, buffers in memory have these checksums too, so the JUni
 | 2 GiB, no spill file | 10.0 and 11.5 s | 11.0 and 11.5 s |
 | 48 MiB, about 256 MiB spilled | 10.7 and 11.0 s | 16.5 and 17.7 s |
 
-A spilled partition is read up to three more times in each superstep that computes it, however few vertices are active. That cost, and any under real memory pressure, is not measured.
+A spilled partition is read up to three more times in each superstep that computes it, however few vertices are active. With 320 MB of spilled bytes properties and one active vertex per partition, 100 supersteps took 7.3 and 8.9 s instead of 0.7 and 1.1 s. Real memory pressure was not measured.
 
 ## Still open
 

@@ -1,4 +1,4 @@
-"""An immutable HDFS snapshot is refused as open for writing while a writer appends to the live file (IO-1).
+"""An immutable HDFS snapshot is refused as open for writing while a writer appends to the live file.
 
 The file was closed when the snapshot was taken. With --control, the writer closes it again before the job.
 """

@@ -1,4 +1,4 @@
-"""A local input must be read or refused, never skipped (IO-1, IO-5, B4).
+"""A local input must be read or refused, never skipped.
 
 The cases are a vertex file that is a pipe, and an edge file and a subdirectory whose names are Latin-1. With
 --control the vertex file is a regular file and the names are UTF-8. Uses the harness of `connectors`.

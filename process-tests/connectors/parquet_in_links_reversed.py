@@ -1,4 +1,4 @@
-"""A Parquet list column that is named as in-links must hold sources, whatever its punctuation (IO-4, IO-11).
+"""A Parquet list column that is named as in-links must hold sources, whatever its punctuation.
 
 Page 1 has the in-links 2 and 3, so `bfs --source 2` must reach it. A refusal also holds. With --control the names
 are synonyms that Lorvik recognises. Needs pyarrow. Uses the harness of `connectors`.

@@ -1,4 +1,4 @@
-"""A worker that pauses during an import must cost only its own tasks (REC-13), wherever it runs.
+"""A worker that pauses during an import must cost only its own tasks, wherever it runs.
 
 The storage is on S3, so the shuffle files are on the workers' disks. The paused worker has its own PID
 namespace, so that the leader's /proc does not list it, as on a separate machine. Needs root and unshare.

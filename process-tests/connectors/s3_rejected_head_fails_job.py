@@ -1,4 +1,4 @@
-"""A brief credential error on S3 fails a job with "file ... is missing" instead of pausing it (ST-1).
+"""A brief credential error on S3 fails a job with "file ... is missing" instead of pausing it.
 
 The proxy answers the first HEAD requests for the input or output directory with ExpiredToken, as if the credentials
 were renewed before the next request. With --control, it also rejects the GET that follows each of them.

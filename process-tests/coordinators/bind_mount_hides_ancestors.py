@@ -1,4 +1,4 @@
-"""An output inside a stored graph must be refused, also through a bind mount of a subdirectory (IO-17).
+"""An output inside a stored graph must be refused, also through a bind mount of a subdirectory.
 
 With --control, the output has the direct path.
 """

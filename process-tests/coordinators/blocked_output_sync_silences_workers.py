@@ -1,4 +1,4 @@
-"""Cancelling a job whose output hangs in fsync must leave the workers to the next job (RES-5, docs/faults.md).
+"""Cancelling a job whose output hangs in fsync must leave the workers to the next job (docs/faults.md).
 
 With --control, the call that opens the output file hangs instead. Needs cc.
 """

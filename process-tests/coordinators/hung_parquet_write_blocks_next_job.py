@@ -1,4 +1,4 @@
-"""The hung Parquet writes of a cancelled job must not block a job on healthy storage (docs/faults.md, JOB-5).
+"""The hung Parquet writes of a cancelled job must not block a job on healthy storage (docs/faults.md).
 
 The worker has 4 threads and the smallest heap of `cluster start`, 512 MiB. Its write calls on the first job's mount hang.
 That job is cancelled. The next job writes Parquet to another directory.

@@ -1,4 +1,4 @@
-"""The program instances of a cancelled job with a hung write must not overflow the heap for the next job (JOB-5).
+"""The program instances of a cancelled job with a hung write must not overflow the heap for the next job.
 
 The worker has a heap of 512 MiB and one thread, whose instance has 260 MiB. The first job's output writes hang.
 With --control, the writes return before the next job starts. Needs cc.

@@ -1,4 +1,4 @@
-"""A job without a jar must overtake two jobs whose jar no worker can copy (JOB-4).
+"""A job without a jar must overtake two jobs whose jar no worker can copy.
 
 With --control, only one job has the jar. Needs unshare, mount and ip.
 """

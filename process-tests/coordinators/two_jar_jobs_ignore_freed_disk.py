@@ -1,4 +1,4 @@
-"""Two jobs whose jar no worker could copy must resume once the evicted worker has disk space again (JOB-3).
+"""Two jobs whose jar no worker could copy must resume once the evicted worker has disk space again.
 
 With --control, there is only one such job. Needs unshare, mount and ip.
 """

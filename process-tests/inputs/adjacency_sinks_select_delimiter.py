@@ -1,4 +1,4 @@
-"""Lines of vertices without targets must not select an adjacency list's delimiter (IO-3).
+"""Lines of vertices without targets must not select an adjacency list's delimiter.
 
 Harness: inputs. The control omits those lines, which gives the same graph.
 """

@@ -1,4 +1,4 @@
-"""Adjacency lists with one delimiter after the source and another between the targets (IO-3).
+"""Adjacency lists with one delimiter after the source and another between the targets.
 
 Harness: inputs. The control has spaces only.
 """

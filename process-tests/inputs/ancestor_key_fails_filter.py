@@ -1,4 +1,4 @@
-"""A directory key above the input fails a filter on the stored column of the same name (FIL-3).
+"""A directory key above the input fails a filter on the stored column of the same name.
 
 Harness: inputs. The input is status=done/edges, whose file stores the HTTP status. The control uses state=done.
 """

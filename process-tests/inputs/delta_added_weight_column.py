@@ -1,4 +1,4 @@
-"""The option weight_column fails on a column that a Delta Lake table gained later (IO-12).
+"""The option weight_column fails on a column that a Delta Lake table gained later.
 
 Harness: inputs. A null weight is 1. The control has the column from version 0.
 """

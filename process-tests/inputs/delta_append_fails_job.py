@@ -1,4 +1,4 @@
-"""An append to a Delta Lake table during the listing fails the job (IO-12; storage.md, "may gain commits").
+"""An append to a Delta Lake table during the listing fails the job (storage.md, "may gain commits").
 
 Harness: inputs. The appends go to a partition that the filter rejects. The control appends nothing.
 """

@@ -1,4 +1,4 @@
-"""A filter on a Delta Lake table keeps rows that it must drop (FIL-3, FIL-2, IO-12).
+"""A filter on a Delta Lake table keeps rows that it must drop.
 
 Harness: inputs. The controls spell the key as the table does, and use a parent directory without a key.
 """

@@ -1,4 +1,4 @@
-"""A `directed` column that spells false as 0.0 or N adds no reverse edge (IO-5).
+"""A `directed` column that spells false as 0.0 or N adds no reverse edge.
 
 Harness: inputs. Filters take both for false, and so does Parquet 0.0. The controls write 0 and no.
 """

@@ -1,4 +1,4 @@
-"""String ids are taken for integers if the partition that the filter accepts has only a header (IO-5, IO-7).
+"""String ids are taken for integers if the partition that the filter accepts has only a header.
 
 Harness: inputs. The control gives that partition one edge.
 """

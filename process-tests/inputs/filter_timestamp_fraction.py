@@ -1,4 +1,4 @@
-"""A filter takes 11:00:00.000000 for later than 11:00:00 (FIL-3).
+"""A filter takes 11:00:00.000000 for later than 11:00:00.
 
 Harness: inputs. delta-rs names timestamp partitions so. The controls give the literal the same fraction.
 """

@@ -1,4 +1,4 @@
-"""A filter on timestamps keeps the rows of a day whose hours have one digit, as in `2026-01-15 9:05:00` (FIL-3).
+"""A filter on timestamps keeps the rows of a day whose hours have one digit, as in `2026-01-15 9:05:00`.
 
 Harness: inputs. The control pads the hours to two digits.
 """

@@ -1,4 +1,4 @@
-"""A filter compares some suffixes for UTC as text (FIL-3; filters.md: "a suffix for UTC is ignored").
+"""A filter compares some suffixes for UTC as text (filters.md: "a suffix for UTC is ignored").
 
 Harness: inputs. The controls use the suffix +00:00.
 """

@@ -1,4 +1,4 @@
-"""A filter compares some zone suffixes as text (FIL-3; filters.md: "two different zones are an error").
+"""A filter compares some zone suffixes as text (filters.md: "two different zones are an error").
 
 Harness: inputs. The rows have the local hours 10 to 14. The controls use a plain offset.
 """

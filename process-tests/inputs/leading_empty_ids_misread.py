@@ -1,4 +1,4 @@
-"""A tab-separated file whose first 16,384 rows have an empty target takes their weights for targets (IO-9).
+"""A tab-separated file whose first 16,384 rows have an empty target takes their weights for targets.
 
 Harness: inputs. An export that is sorted by target has its nulls first. The control has the complete row first.
 """

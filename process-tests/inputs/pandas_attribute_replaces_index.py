@@ -1,4 +1,4 @@
-"""The column source_type becomes the source if pandas stores source as a range index (IO-3, IO-4, IO-11).
+"""The column source_type becomes the source if pandas stores source as a range index.
 
 Harness: inputs. The control calls reset_index() before writing.
 """

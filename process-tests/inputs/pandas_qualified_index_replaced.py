@@ -1,4 +1,4 @@
-"""An attribute becomes the source if pandas stores a name such as from_user as a range index (IO-3, IO-4, IO-11).
+"""An attribute becomes the source if pandas stores a name such as from_user as a range index.
 
 Harness: inputs. The controls call reset_index() before writing.
 """

@@ -1,4 +1,4 @@
-"""Another column becomes the source if pandas stores the ids as a range index (IO-3, IO-4, IO-11).
+"""Another column becomes the source if pandas stores the ids as a range index.
 
 Harness: inputs. pandas 3 turns consecutive ids into a RangeIndex in set_index(), and writes no column for it.
 The control calls reset_index() before writing.

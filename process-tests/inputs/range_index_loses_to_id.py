@@ -1,4 +1,4 @@
-"""A column named id is the target although a pandas range index is named target (IO-3).
+"""A column named id is the target although a pandas range index is named target.
 
 Harness: inputs. pandas stores such an index only in the metadata. The control calls reset_index(), as the error advises.
 """

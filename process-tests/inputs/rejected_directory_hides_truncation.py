@@ -1,4 +1,4 @@
-"""A truncated file is dropped silently although its stored column overrides the directory key (IO-9, FIL-4).
+"""A truncated file is dropped silently although its stored column overrides the directory key.
 
 Harness: inputs. The key day is the day of ingestion, and the stored column day that of the event, so day=2 also has
 rows that the filter accepts. The controls truncate nothing.

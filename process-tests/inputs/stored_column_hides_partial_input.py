@@ -1,4 +1,4 @@
-"""A job completes on an incomplete directory whose rejected key a stored column overrides (B4, IO-9, FIL-4).
+"""A job completes on an incomplete directory whose rejected key a stored column overrides.
 
 Harness: inputs. The key day is the day of ingestion, and the stored column day that of the event, so the filter accepts
 the rows in day=2. In the controls, the writer has finished and nothing is truncated.

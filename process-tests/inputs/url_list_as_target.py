@@ -1,4 +1,4 @@
-"""A target field that lists several URLs is read as their edges or refused, and never becomes one id (IO-3).
+"""A target field that lists several URLs is read as their edges or refused, and never becomes one id.
 
 Harness: inputs. The control has one row per edge.
 """

@@ -1,4 +1,4 @@
-"""A Delta Lake table in the input, or a rejected key above it, disables the checks for unfinished writers (B4).
+"""A Delta Lake table in the input, or a rejected key above it, disables the checks for unfinished writers.
 
 Harness: inputs. In the controls, the writer has finished.
 """

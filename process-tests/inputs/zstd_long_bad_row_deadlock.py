@@ -1,4 +1,4 @@
-"""A bad row in a file from `zstd --long` is reported or skipped, and the job ends (IO-9, IO-10, FIL-4, B4).
+"""A bad row in a file from `zstd --long` is reported or skipped, and the job ends.
 
 Harness: inputs. The row is 12 MiB into the text, and the window is the whole 46 MiB. The control has zstd's default window.
 """

@@ -1,4 +1,4 @@
-"""One worker's full spill disk must not fail a job, also if its spill coincides with a leader change (CO-2).
+"""One worker's full spill disk must not fail a job, also if its spill coincides with a leader change.
 
 The disk of w1 has 8 MB. The coordinator restarts during the superstep that first spills. With --control, it keeps
 running, and the job completes on the other workers. Needs unshare.

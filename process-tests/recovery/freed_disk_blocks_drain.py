@@ -1,4 +1,4 @@
-"""A drain must move its partitions, also if another worker's disk was full earlier in the job (MOV-1).
+"""A drain must move its partitions, also if another worker's disk was full earlier in the job.
 
 The disk of w1 is full until a spilling job has evicted w1. Then it is freed, w1 restarts, and w0 is drained.
 With --control, the disk has space throughout. Needs unshare.

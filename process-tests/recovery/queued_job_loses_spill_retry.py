@@ -1,4 +1,4 @@
-"""A job that is paused for a full spill disk must resume once it is freed, also if another job is queued (JOB-3).
+"""A job that is paused for a full spill disk must resume once it is freed, also if another job is queued.
 
 Three workers share a disk, which is freed 20 s after the job pauses. --control queues no second job. Needs unshare.
 """

@@ -1,4 +1,4 @@
-"""A drain must move its partitions, also after adopters have briefly spilled in a recovery (MOV-1).
+"""A drain must move its partitions, also after adopters have briefly spilled in a recovery.
 
 w2 is killed and w3 replaces it. Later w3 is drained. --control omits the kill, and drains w2 onto the same two workers.
 """

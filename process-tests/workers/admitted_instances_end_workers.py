@@ -1,4 +1,4 @@
-"""Checks that program instances just below the limit of 85% of the heap end no worker (API-10).
+"""Checks that program instances just below the limit of 85% of the heap end no worker.
 
 Two workers have two threads and the heap of `cluster start --worker-memory 512M`, which is 512 MiB. Each instance of the
 program has one array of 200 MiB, or 100 MiB with --control.

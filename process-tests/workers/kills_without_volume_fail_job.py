@@ -1,4 +1,4 @@
-"""External kills must not fail a correct job, even if each worker restarts with an empty data directory (RES-5).
+"""External kills must not fail a correct job, even if each worker restarts with an empty data directory.
 
 The owner of partition 0 gets SIGKILL seven times within one superstep of the built-in PageRank. Each worker process has
 a private tmpfs, like a container without a volume. --control keeps the data directories. --jar runs a correct

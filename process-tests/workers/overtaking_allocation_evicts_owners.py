@@ -1,4 +1,4 @@
-"""A job that exhausts its workers' memory must not cost the job that it overtook its partitions (JOB-4).
+"""A job that exhausts its workers' memory must not cost the job that it overtook its partitions.
 
 PageRank is paused below its minimum of three workers, which have 256 MiB each. The job that overtakes it allocates eight
 arrays of 128 MB per partition, or none with --control.

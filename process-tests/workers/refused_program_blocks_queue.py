@@ -1,4 +1,4 @@
-"""A job whose program no worker accepts must not block the queue (JOB-4), since it has no instance on any worker.
+"""A job whose program no worker accepts must not block the queue, since it has no instance on any worker.
 
 One of three workers has been drained, so the job pauses instead of failing. Workers have two threads and a heap of
 512 MiB, and each instance has 240 MiB. With --control, no worker is drained.

@@ -1,4 +1,4 @@
-"""A program that the workers refuse must not cost a paused job its partitions (JOB-4, B2).
+"""A program that the workers refuse must not cost a paused job its partitions.
 
 PageRank is paused below its minimum of three workers. The job that overtakes it has instances of 240 MiB, on workers with
 two threads and a heap of 512 MiB. With --control, its instances have 20 MiB.

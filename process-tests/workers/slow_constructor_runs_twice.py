@@ -1,4 +1,4 @@
-"""Checks that a constructor may take up to 300 s per call, as docs/programming.md says (API-10).
+"""Checks that a constructor may take up to 300 s per call, as docs/programming.md says.
 
 The constructor takes 152 s and retains 2 MiB, or 2 KiB with --control.
 """

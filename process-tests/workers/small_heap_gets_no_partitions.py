@@ -1,4 +1,4 @@
-"""A program runs on the workers whose heap it fits, and does not block the queue while they are absent (JOB-4).
+"""A program runs on the workers whose heap it fits, and does not block the queue while they are absent.
 
 Each instance has 240 MiB. Workers have two threads, and w0 has a heap of 512 MiB. The other one, with 2 GiB, is killed and
 restarted. With --control, both have 2 GiB.

@@ -1,4 +1,4 @@
-"""Checks that a static array below the limit of 85% of the heap ends no worker (API-10).
+"""Checks that a static array below the limit of 85% of the heap ends no worker.
 
 Two workers have a heap of 512 MiB, of which the old generation has 384 MiB. The program has one static array of 400 MiB,
 or 300 MiB with --control. The job may complete or be refused.

@@ -1,4 +1,4 @@
-"""An unclassified exception of one import task must not cost a paused job its partitions (JOB-4).
+"""An unclassified exception of one import task must not cost a paused job its partitions.
 
 PageRank is paused below its minimum of three workers. The job that overtakes it reads Snappy files, and w0 lacks the
 Snappy library. With --control, it has the library.

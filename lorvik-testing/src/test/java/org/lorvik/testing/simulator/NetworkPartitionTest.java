@@ -1,0 +1,17 @@
+package org.lorvik.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+
+/** An expected failure; see journal/bug-partition-excludes-both-sides.md. */
+class NetworkPartitionTest {
+  @Test
+  void stillExcludesWorkersOnBothSides() {
+    var scenario = new LinkQuarantineTest();
+    scenario.seed = 9;
+    assertThatThrownBy(
+            () -> scenario.excludesOneSideOfPartitionAcrossLeaderChange(/* rejectsFrames= */ true))
+        .hasMessageFindingMatch("expected: 2\\s+but was: [34]");
+  }
+}
