@@ -65,3 +65,16 @@ A later commit on a quiet host took 1.03 times the wall time and 1.04 times the 
 | A crash's stall, reload and redo, in ms | 442, 410, 396 | 463, 440, 430 |
 
 Not measured: a job that spills, a join without the warm-up, Parquet input, and outputs on S3 or HDFS, where the check downloads each file.
+
+## With running checksums and atomic allocations
+
+The same jobs and hardware. The ratio of the medians is 1.02 in wall time and 1.03 in CPU time, both within the range of 594b93c. All outputs had the same bytes.
+Jobs that spill [cost more](bug-damaged-spill-pages-in-use.md).
+
+| Job | 594b93c | d190a3b |
+|---|---|---|
+| `pagerank`, in seconds | 10.7, 10.4, 9.7 | 10.7, 10.7, 10.5 |
+| `cdlp` | 9.2, 9.4, 8.8 | 9.6, 9.3, 9.3 |
+| `sssp` | 7.6, 7.3, 7.0 | 7.8, 7.3, 7.5 |
+| `pagerank` on URLs | 7.2, 7.0, 6.8 | 7.6, 7.1, 7.0 |
+| A crash's stall, reload and redo, in ms | 138, 385, 379 | 130, 422, 413 |

@@ -353,7 +353,7 @@ final class ClusterState {
     }
     if (job.hasEnded()) {
       unfinishedJobs.remove(job);
-      job.setEndNumber(getEndedJobCount());
+      job.setEndNumber(getEndedJobCount(), command.getExpiresInEndOrder());
       List<ReplicatedJob> endedJobs =
           jobs.values().stream().filter(ReplicatedJob::hasEnded).toList();
       if (endedJobs.size() > MAX_RETAINED_JOB_COUNT) {
@@ -362,7 +362,7 @@ final class ClusterState {
         ReplicatedJob expiredJob =
             command.getExpiresInEndOrder()
                 ? Collections.min(
-                    endedJobs, Comparator.comparingLong(ended -> ended.getData().getEndNumber()))
+                    endedJobs, Comparator.comparingLong(ended -> ended.getData().getExpiryNumber()))
                 : endedJobs.get(endedJobs.getFirst().equals(job) ? 1 : 0);
         jobs.remove(expiredJob.getData().getId());
       }

@@ -249,8 +249,8 @@ final class ReplicatedJob {
     changeState(finalState, timeMs);
   }
 
-  void setEndNumber(long endNumber) {
-    data.setEndNumber(endNumber);
+  void setEndNumber(long endNumber, boolean expiresInEndOrder) {
+    data.setEndNumber(endNumber).setExpiryNumber(expiresInEndOrder ? endNumber : 0);
   }
 
   private void changeState(StateChanged state, long timeMs) {
