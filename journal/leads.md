@@ -39,4 +39,5 @@ Models found these by reading the code, or saw them once. The README's known iss
 - Seen once each: an S3 import stayed paused for 140 s on read timeouts; an HDFS output with over 1,000 path components paused its job; a spilling worker was evicted for missing heartbeats.
 - Three restored coordinators elect no leader until their high-water marks are deleted, and their warning names no remedy (seen once).
 - The backoff after external kills has no limit: 198 s after 13 kills in one superstep. Nor has the timeout of a subscription round.
+- A witness confirms a stale mount only once, so all owners are evicted if its own mount fails seconds later. Pauses of the leader every 2 s postpone a link's eviction until they end.
 - A revocation during a paused job's drain keeps the pause's reason.

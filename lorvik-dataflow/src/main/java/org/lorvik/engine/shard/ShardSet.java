@@ -152,7 +152,7 @@ public final class ShardSet implements AutoCloseable {
   private void replaceShards(
       Configure configuration, List<ShardAssignment> ownShards, ReusablePartitions reusable)
       throws IOException {
-    supersteps.checkUsable();
+    supersteps.checkConfigurable();
     JobContext current = openContext(configuration);
     StateSource checkpoint = openCheckpoint(configuration);
 

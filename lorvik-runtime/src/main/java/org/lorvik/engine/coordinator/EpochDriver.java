@@ -273,6 +273,10 @@ final class EpochDriver {
     }
     if (failure.getKind() == Failure.Kind.MEMORY_LIMIT && memory.exceedsLargestWorker(failure)) {
       job.failJob(failure.getMessage());
+    } else if (failure.getIsFromEarlierEpoch()
+        && !job.getReplicated().hasHealthyShardsOn(worker.getIncarnation())) {
+      // The failure says nothing about the new shards, so the worker's limit stays.
+      resetWorker(worker, failure.getMessage());
     } else if (suspectsReplay && failure.getKind() == Failure.Kind.MEMORY_OVERDRAFT) {
       barrier = null;
     } else if (current.isRecovering()
@@ -316,11 +320,15 @@ final class EpochDriver {
 
   /** Discards the shards that a refused allocation has left unusable on {@code worker}. */
   private void discardShards(WorkerInfo worker, String cause) {
-    long incarnation = worker.getIncarnation();
-    if (!memory.hasProtectedShards(worker)) {
-      membership.evictWorker(incarnation, cause, /* hasExited= */ false);
-      return;
+    if (memory.hasProtectedShards(worker)) {
+      resetWorker(worker, cause);
+    } else {
+      membership.evictWorker(worker.getIncarnation(), cause, /* hasExited= */ false);
     }
+  }
+
+  private void resetWorker(WorkerInfo worker, String cause) {
+    long incarnation = worker.getIncarnation();
     // The worker also loses what it has prepared for a move.
     endEpoch();
     recoveryReason = cause + "; worker " + worker.getId() + " dropped this job's partitions";

@@ -308,6 +308,26 @@ class PausedJobTest {
     assertThat(cluster.evictionCauses).hasSize(hasExceededMemory ? 2 : 1);
   }
 
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void workerAcceptsPartitionsAgainAfterRefusedAllocationInRedo(int seed) {
+    Cluster cluster =
+        runJobs(
+            seed,
+            createScenario(LARGE_JOB, SMALL_JOB),
+            _ -> {},
+            new Step(
+                KILL_WORKER.condition(),
+                each -> {
+                  List.copyOf(each.workers).forEach(WorkerNode::killProcess);
+                  refuseAllocations(each, 1);
+                  each.addWorker();
+                }),
+            new Step(each -> getStatus(each, 0).getLacksMemory(), Cluster::addWorker));
+
+    assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2).containsEntry("RESET_WORKER", 1);
+  }
+
   @Test
   void jobWhoseAllocationsKeepFailingWaitsForPausedJob() {
     Cluster cluster =
