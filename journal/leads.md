@@ -17,7 +17,7 @@ Models found these by reading the code, or saw them once. The README's known iss
 - The count of a partition's exits resets at a leader change. An exit that takes the whole machine never counts.
 - A loss before superstep 0 completes can exceed the limit of a report.
 - The spill file's peak varies by up to a quarter between runs, so a job near its budget fails only sometimes. A cancelled job's spill file may use up the next job's budget, and the file is not truncated after `ENOSPC`.
-- A spilling job fails if every worker started on a nearly full disk with the default budget. A drain onto a full disk may evict that worker.
+- A spilling job fails if every worker started on a nearly full disk with the default budget. A worker repeats its disk error in a job's later, unrelated shortages, which then pause the job instead of failing it.
 - A call that is blocked in an ended job's program keeps its instances, and the next job may overflow the heap.
 - Seen once: after the restore of a 0.1.0 backup, jobs that had completed since became `FAILED`, although their outputs have `_SUCCESS`.
 - Two jobs that both have partitions are not checked against the heap of a worker that joins later.

@@ -77,7 +77,7 @@ final class EpochDriver {
         new EpochFactory(
             job, context, cluster, membership, messages, memory, hostSpeeds, revocations);
     this.records = factory.createRecordSequence(master);
-    this.moves = factory.createMoveScheduler(this::relaxMemoryLimits);
+    this.moves = factory.createMoveScheduler();
     this.speculativeLoads = new SpeculativeLoads(job, cluster, membership, messages, memory);
   }
 
@@ -148,7 +148,7 @@ final class EpochDriver {
     // Only another epoch can show that the disks have space again.
     isBlockedByJarCopy = false;
     barrier = null;
-    moves = factory.createMoveScheduler(this::relaxMemoryLimits);
+    moves = factory.createMoveScheduler();
   }
 
   void handleMessage(WorkerInfo worker, WorkerMessage message) {
@@ -271,7 +271,9 @@ final class EpochDriver {
     if (suspectsReplay) {
       memory.updateFlags(flags -> flags.setIsReplayLimited(true));
     }
-    if (failure.getKind() == Failure.Kind.MEMORY_LIMIT && memory.exceedsLargestWorker(failure)) {
+    if (failure.getKind() == Failure.Kind.MEMORY_LIMIT
+        && !failure.getIsSpillDiskError()
+        && memory.exceedsLargestWorker(failure)) {
       job.failJob(failure.getMessage());
     } else if (failure.getIsFromEarlierEpoch()
         && !job.getReplicated().hasHealthyShardsOn(worker.getIncarnation())) {
@@ -390,7 +392,8 @@ final class EpochDriver {
             || (hasLostShard
                 && job.getRun().getRecoveryStrategy() == RecoveryStrategy.GLOBAL_ROLLBACK);
     ShardPlanner.Plan plan = factory.createPlanner().planRecovery(restoresAll);
-    if (plan.shards().isEmpty() && relaxMemoryLimits()) {
+    if (plan.shards().isEmpty() && memory.hasSoftLimits()) {
+      revocations.acceptSpillFiles();
       plan = factory.createPlanner().planRecovery(restoresAll);
     }
     if (plan.shards().isEmpty()) {
@@ -400,6 +403,7 @@ final class EpochDriver {
         job.failJob(plan.failureReason());
       } else {
         memory.pauseForMemory(spillDiskErrors.appendError(plan.failureReason()));
+        spillDiskErrors.scheduleRetry(job);
       }
       return;
     }
@@ -433,16 +437,6 @@ final class EpochDriver {
     proposeEpoch(start);
     damagedCheckpoint = "";
     peerCheckpointError = "";
-  }
-
-  /** Called if a recovery or a drain has no placement. Returns whether a limit rose at once. */
-  private boolean relaxMemoryLimits() {
-    spillDiskErrors.scheduleRetry(job);
-    if (!memory.hasSoftLimits()) {
-      return false;
-    }
-    revocations.acceptSpillFiles();
-    return true;
   }
 
   private void discardUnusablePeerCheckpoint(StartEpoch.Builder start) {

@@ -1,6 +1,5 @@
 package org.lorvik.engine.coordinator;
 
-import java.util.function.BooleanSupplier;
 import org.lorvik.engine.program.JobMaster;
 
 /** Creates the parts of a job's epochs, and owns the measurements that outlive each epoch. */
@@ -49,7 +48,7 @@ final class EpochFactory {
         job, membership, memory, workerSpeeds, revocations, moveCosts, storageTrigger);
   }
 
-  MoveScheduler createMoveScheduler(BooleanSupplier relaxMemoryLimits) {
+  MoveScheduler createMoveScheduler() {
     return new MoveScheduler(
         job,
         context,
@@ -59,7 +58,6 @@ final class EpochFactory {
         workerSpeeds,
         moveCosts,
         this::createPlanner,
-        relaxMemoryLimits,
         new AdvanceRound(job, context, membership, messages, workerSpeeds),
         new PreloadTracker(job, membership, messages));
   }

@@ -3,10 +3,7 @@ package org.lorvik.engine.coordinator;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.placement.AdopterMap;
@@ -45,7 +42,6 @@ final class MoveScheduler {
   private final WorkerSpeeds workerSpeeds;
   private final MoveCosts moveCosts;
   private final Supplier<ShardPlanner> plannerFactory;
-  private final BooleanSupplier relaxMemoryLimits;
   private final PreloadTracker preloads;
   private final MoveBackoff backoff = new MoveBackoff();
   // The preloads that have failed since the last barrier.
@@ -77,7 +73,6 @@ final class MoveScheduler {
       WorkerSpeeds workerSpeeds,
       MoveCosts moveCosts,
       Supplier<ShardPlanner> plannerFactory,
-      BooleanSupplier relaxMemoryLimits,
       AdvanceRound advanceRound,
       PreloadTracker preloads) {
     this.job = job;
@@ -88,7 +83,6 @@ final class MoveScheduler {
     this.workerSpeeds = workerSpeeds;
     this.moveCosts = moveCosts;
     this.plannerFactory = plannerFactory;
-    this.relaxMemoryLimits = relaxMemoryLimits;
     this.advanceRound = advanceRound;
     this.preloads = preloads;
   }
@@ -123,25 +117,11 @@ final class MoveScheduler {
     if (!cluster.hasDrainingOwner(shards)) {
       return List.of();
     }
-    return findPlan(
-        planner ->
-            planner
-                .planMoveWithoutLog()
-                .filter(
-                    planned -> countDrainingPartitions(planned) < countDrainingPartitions(shards)));
-  }
-
-  /** Returns the shards that {@code planShards} finds, for a drain also with higher limits. */
-  private List<ShardAssignment> findPlan(
-      Function<ShardPlanner, Optional<List<ShardAssignment>>> planShards) {
-    Optional<List<ShardAssignment>> plan = planShards.apply(plannerFactory.get());
-    if (plan.isEmpty()
-        && cluster.hasDrainingOwner(job.getData().getShardsList())
-        && !membership.getUsableWorkers().isEmpty()
-        && relaxMemoryLimits.getAsBoolean()) {
-      plan = planShards.apply(plannerFactory.get());
-    }
-    return plan.orElse(List.of());
+    return plannerFactory
+        .get()
+        .planMoveWithoutLog()
+        .filter(planned -> countDrainingPartitions(planned) < countDrainingPartitions(shards))
+        .orElse(List.of());
   }
 
   private int countDrainingPartitions(List<ShardAssignment> shards) {
@@ -308,14 +288,14 @@ final class MoveScheduler {
     plannedShards =
         backoff.isPlanningDelayed(plannedMillis)
             ? List.of()
-            : findPlan(
-                planner ->
-                    planner
-                        .excludeIdleWorkers(this::isExcluded)
-                        .planMoves(
-                            getAssignments(reservedShards),
-                            amortizationSuperstepCount,
-                            mustAmortizeJoin ? remainingCount : Double.POSITIVE_INFINITY));
+            : plannerFactory
+                .get()
+                .excludeIdleWorkers(this::isExcluded)
+                .planMoves(
+                    getAssignments(reservedShards),
+                    amortizationSuperstepCount,
+                    mustAmortizeJoin ? remainingCount : Double.POSITIVE_INFINITY)
+                .orElse(List.of());
     Set<ShardAssignment> currentShards = Set.copyOf(job.getData().getShardsList());
     isDraining = cluster.hasDrainingOwner(currentShards);
     futureShards =

@@ -4,19 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
 import static org.lorvik.testing.simulator.EventQueue.SECOND;
 
-import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.lorvik.engine.coordinator.Coordinator;
 import org.lorvik.engine.job.MemoryLimitException;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.Failure;
-import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.WorkerMessage;
 
 /** A job waits for memory that the cluster has had, and optional work takes none that it needs. */
@@ -189,31 +184,6 @@ class CapacityTest {
     assertThat(result.eventCounts).containsKey(expectedState);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void drainMovesPartitionsToWorkerWithLoweredLimit(boolean isDiskError) {
-    Cluster result =
-        runScript(
-            // The job must outlast the retry delay of 10 s.
-            Scenario.createWithoutFaults(2, 5 * SECOND, Scenario.AMPLE_LOG_BYTES, JOB),
-            cluster -> {
-              runAtSuperstep(cluster, 1, cluster.workers.getLast()::killProcess);
-              runAtSuperstep(
-                  cluster,
-                  3,
-                  () -> {
-                    cluster.addWorker();
-                    reportOverdraft(
-                        cluster,
-                        Failure.newBuilder()
-                            .setIsSpillDiskError(isDiskError)
-                            .setFitsSpillFile(!isDiskError));
-                  });
-              runAtSuperstep(cluster, 6, () -> drainLastWorker(cluster));
-            });
-    assertThat(result.eventCounts).containsKeys("completed drain", "COMPLETED");
-  }
-
   @Test
   void recoveryResumesAfterTransientSpillDiskError() {
     Cluster result =
@@ -342,23 +312,6 @@ class CapacityTest {
             refuseAllocation(cluster);
           }
         };
-  }
-
-  private static void drainLastWorker(Cluster cluster) {
-    Coordinator leader = Objects.requireNonNull(cluster.log.findLeader()).coordinator;
-    String workerId = cluster.workers.getLast().getId();
-    BooleanSupplier hasShards =
-        () ->
-            leader.listWorkers().stream()
-                .anyMatch(
-                    worker ->
-                        worker.getInfo().getId().equals(workerId) && worker.getShardsCount() > 0);
-    assertThat(hasShards.getAsBoolean()).isTrue();
-    var _ = leader.drainWorker(workerId);
-    SecondFaultTest.runWhen(
-        cluster,
-        status -> status.getState() == JobState.RUNNING && !hasShards.getAsBoolean(),
-        () -> cluster.countEvent("completed drain"));
   }
 
   private static void scheduleWorkerLoss(Cluster cluster) {
