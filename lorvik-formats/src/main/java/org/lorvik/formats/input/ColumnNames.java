@@ -36,6 +36,7 @@ final class ColumnNames {
               + " ?(link|edge|neighbou?r)s?|incoming|inbound|predecessors?|followers|referr?ers?)\\b|(^(links"
               + " |edges )?in|^sources| by)( ids?| urls?)?$");
   private static final Pattern ID_WORD = Pattern.compile("\\b(node|vertex|id)\\b| ");
+  private static final Pattern ID_NAME = Pattern.compile(".*(\\bid|node|vertex)\\b.*");
   private static final Pattern ANNOTATION =
       Pattern.compile("(?i)(?<=id)\\(.*\\)$|:(int|long|float|double|string|boolean)$");
   private static final Pattern WORD_BOUNDARY =
@@ -80,6 +81,10 @@ final class ColumnNames {
     return IN_LINKS_WORDS.matcher(separateWords(name)).find();
   }
 
+  static boolean hasIdWord(String name) {
+    return ID_NAME.matcher(separateWords(name)).matches();
+  }
+
   /** Returns {@code name} in lower case, without punctuation and type annotation. */
   static String normalizeName(String name) {
     return separateWords(name).replace(" ", "");
@@ -118,7 +123,11 @@ final class ColumnNames {
     List<Candidate> pairs = retainPairs(candidates);
     if (pairs.isEmpty()) {
       // An unpaired name conflicts with a pair, as in source_host,target_host,source.
-      return Stream.of(candidates, retainPairs(eligible), findImplicitPartners(names, candidates))
+      return Stream.of(
+              candidates,
+              retainPairs(eligible),
+              findImplicitPartners(names, candidates),
+              findConflictingBounds(all, candidates, isNumeric))
           .flatMap(List::stream)
           .distinct()
           .toList();
@@ -126,6 +135,20 @@ final class ColumnNames {
     long sourceCount = candidates.stream().filter(Candidate::isSource).count();
     boolean hasUniqueRole = sourceCount == 1 || sourceCount == candidates.size() - 1;
     return pairs.size() == 2 && hasUniqueRole ? pairs : candidates;
+  }
+
+  /** Returns names such as valid_from, if unpaired {@code candidates} would fill both roles. */
+  private static List<Candidate> findConflictingBounds(
+      List<Candidate> all, List<Candidate> candidates, IntPredicate isNumeric) {
+    if (candidates.stream().map(Candidate::isSource).distinct().count() < 2) {
+      return List.of();
+    }
+    return all.stream()
+        .filter(
+            column ->
+                column.isIntervalWord() && INTERVAL_QUALIFIER.matcher(column.qualifier).matches())
+        .filter(column -> all.stream().noneMatch(id -> describesColumn(column, id, isNumeric)))
+        .toList();
   }
 
   /** Finds url in url,target_url,source: a name that is the qualifier of an unpaired candidate. */
@@ -165,12 +188,22 @@ final class ColumnNames {
   /** Returns the names with a role word. Without a separator, as in srcip, it needs a pair. */
   static List<Candidate> parseNames(List<String> names) {
     List<Candidate> candidates = matchNames(names, SEPARATE_ROLE);
-    if (!candidates.stream().allMatch(name -> name.isAttribute || name.isStartOrEnd())) {
+    if (!candidates.stream()
+        .allMatch(
+            name ->
+                name.isAttribute || (name.isStartOrEnd() && !hasIdWord(names.get(name.index))))) {
       return candidates;
     }
     // The names start,end and start_time do not hide the pair srcaddr,dstaddr.
+    // Another pair, such as srcbytes,dstbytes, can only conflict with them.
+    boolean allowsAnyQualifier =
+        candidates.isEmpty()
+            || retainPairs(candidates).stream().anyMatch(name -> !name.isAttribute);
     List<Candidate> prefixed =
         matchNames(names, PREFIX_ROLE).stream()
+            .filter(
+                name ->
+                    allowsAnyQualifier || name.qualifier.matches("ip|(ip)?addr(ess)?|host|ur[il]"))
             .filter(name -> candidates.isEmpty() || !(name.isIntervalWord() || name.isAttribute))
             .filter(name -> candidates.stream().noneMatch(other -> other.index == name.index))
             .toList();

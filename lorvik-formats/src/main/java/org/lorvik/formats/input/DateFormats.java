@@ -11,6 +11,8 @@ final class DateFormats {
           + "|oct(ober)?|nov(ember)?|dec(ember)?)";
   private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d" + TIME);
   private static final Pattern ISO_DATE_AND_DIGIT = Pattern.compile("\\d{4}-\\d\\d-\\d\\d\\D++\\d");
+  private static final Pattern UNSORTABLE_TIME =
+      Pattern.compile("(?i)\\d{4}-\\d\\d-\\d\\d\\D++(\\d[-:.]|.*\\d[\\h_]?[AP]\\.?\\h?M\\b)");
   private static final Pattern ISO_MONTH = Pattern.compile("(19|20)\\d\\d-(0[1-9]|1[0-2])");
   private static final Pattern SORTABLE_DATE =
       Pattern.compile("\\d{4}[-/.]\\d\\d[-/.]\\d\\d" + TIME);
@@ -34,6 +36,11 @@ final class DateFormats {
 
   static boolean hasDigitsAfterIsoDate(String text) {
     return ISO_DATE_AND_DIGIT.matcher(text).lookingAt();
+  }
+
+  /** Returns whether the time after an ISO date has a one-digit hour, AM or PM. */
+  static boolean hasUnsortableTime(String text) {
+    return UNSORTABLE_TIME.matcher(text).lookingAt();
   }
 
   /** Returns whether {@code literal} is a date whose text order with {@code value} is arbitrary. */

@@ -109,6 +109,13 @@ final class Delimiters {
         lines.stream().map(line -> line.substring(0, line.indexOf('\t'))).distinct().count() == 1
             && lines.getFirst().contains("://");
     if (others.size() == 1 && !others.getFirst().isEmpty() && !hasOneUrl) {
+      // In a file that is called TSV, an id such as gi|1|ref| ends with its own separator.
+      String innerDelimiter =
+          "(?s)[^\t]*%1$s[^\t]+%1$s\t.*".formatted(Pattern.quote(others.getFirst()));
+      if (file.hasExtension("tsv")
+          && lines.stream().allMatch(line -> line.matches(innerDelimiter))) {
+        return;
+      }
       throw file.createError(
           "the '%s' beside each tab may be the delimiter or part of an id; set the option delimiter to '%1$s' or to tab"
               .formatted(others.getFirst()));

@@ -31,7 +31,7 @@ final class HivePartitions {
   /** An internal option: the file's directory relative to its table. Older splits lack it. */
   private static final String TABLE_DIRECTORY_OPTION = "table_directory";
 
-  /** An internal option: the first two columns in the schema of the file's partitioned table. */
+  /** An internal option: the first two columns of a partitioned table, without batch keys. */
   private static final String LEADING_COLUMNS_OPTION = "leading_columns";
 
   /** An internal option: the filter's columns whose type in the file's table is an instant. */
@@ -148,10 +148,14 @@ final class HivePartitions {
   }
 
   private static InputOptions addSchemaOptions(ListedFile.TableEntry entry, InputOptions options) {
+    Set<String> keys = parseLocation("/" + entry.path(), false).keySet();
     return options
         .withValue(
             LEADING_COLUMNS_OPTION,
-            entry.columnNames().stream().limit(2).collect(Collectors.joining("\n")))
+            entry.columnNames().stream()
+                .filter(name -> !keys.contains(name) || !BATCH_KEY.matcher(name).matches())
+                .limit(2)
+                .collect(Collectors.joining("\n")))
         .withValue(
             INSTANT_COLUMNS_OPTION,
             entry.instantColumnNames().stream()

@@ -4,6 +4,7 @@ import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.schema.ColumnSchema;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -89,9 +90,18 @@ final class ParquetTable {
     Columns selected = Columns.resolve(file, roleNames, this::isNumber);
     if (file.options.isVertexFile()
         || file.options.hasIdColumnOption()
-        || selected.listIdColumns().stream().allMatch(this::isStored)
         || !ColumnNames.parseNames(selected.listIdColumns().stream().map(roleNames::get).toList())
             .isEmpty()) {
+      return selected;
+    }
+    if (isList(selected.source())
+        && !isList(selected.target())
+        && !isInLinkList(selected.source())) {
+      throw file.createError(
+          "cannot tell whether the list '%s' holds the sources or the targets; set the options source_column and target_column"
+              .formatted(names.get(selected.source())));
+    }
+    if (selected.listIdColumns().stream().allMatch(this::isStored)) {
       return selected;
     }
     List<String> idNames = selected.listIdColumns().stream().map(names::get).toList();
@@ -101,13 +111,18 @@ final class ParquetTable {
           "cannot tell which of %s is the source, since the partition key '%s' has no position; set the options source_column and target_column"
               .formatted(idNames, idNames.getLast()));
     }
-    return leadingNames.equals(idNames)
-        ? selected
-        : new Columns(
-            /* source= */ selected.target(),
-            /* target= */ selected.source(),
-            selected.weight(),
-            selected.weightProblem());
+    if (leadingNames.equals(idNames)) {
+      return selected;
+    }
+    List<String> schemaNames = new ArrayList<>(roleNames);
+    Collections.swap(schemaNames, selected.source(), selected.target());
+    // Throws if a name such as referrer contradicts the schema's order.
+    var _ = Columns.resolve(file, schemaNames, this::isNumber);
+    return new Columns(
+        /* source= */ selected.target(),
+        /* target= */ selected.source(),
+        selected.weight(),
+        selected.weightProblem());
   }
 
   /** Refuses an ambiguous key of a link's target as an id, and makes it a problem as a weight. */

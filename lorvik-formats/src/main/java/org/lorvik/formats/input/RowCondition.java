@@ -241,6 +241,16 @@ final class RowCondition {
           "the filter compares '%s' in column '%s' with the date %s; write the dates of both as YYYY-MM-DD"
               .formatted(InputReading.truncateValue(value), columnName, literalText));
     }
+    if (isOrdered
+        && !hasStringIds
+        && value.regionMatches(0, literalText, 0, DATE_LENGTH)
+        && DateFormats.hasDigitsAfterIsoDate(literalText)
+        && (DateFormats.hasUnsortableTime(literalText)
+            || DateFormats.hasUnsortableTime(normalizeTimestamp(value)))) {
+      throw InvalidValueException.createAmbiguityError(
+          "the filter compares '%s' in column '%s' with a time, but their text order is not their time order; write both as YYYY-MM-DDThh:mm:ss"
+              .formatted(InputReading.truncateValue(value), columnName));
+    }
     if (!hasStringIds && hasTimeConflict(value, literalText)) {
       throw InvalidValueException.createAmbiguityError(
           "the filter compares '%s' in column '%s' with a time in another format; write the filter's time in the column's format, or both as YYYY-MM-DDThh:mm:ss"

@@ -13,7 +13,9 @@ final class TimeIntervals {
 
   private static final Pattern TIME_OF_DAY =
       Pattern.compile("[0-2]?\\d(:[0-5]\\d){1,2}(\\.\\d+)?( ?[AP]M)?");
-  private static final Pattern ID_NAME = Pattern.compile(".*(\\bid|node|vertex)\\b.*");
+
+  /** Matches the open bound of an interval, such as infinity, present or 12/31/9999. */
+  private static final Pattern OPEN_BOUND = Pattern.compile("\\D*|0|-1|.*\\b(9999|000[01]).*");
 
   private TimeIntervals() {}
 
@@ -25,7 +27,7 @@ final class TimeIntervals {
       return false;
     }
     List<String> idNames = columns.listIdColumns().stream().map(names::get).toList();
-    return idNames.stream().map(ColumnNames::separateWords).noneMatch(ID_NAME.asMatchPredicate())
+    return idNames.stream().noneMatch(ColumnNames::hasIdWord)
         && ColumnNames.parseNames(idNames).stream()
                 .filter(ColumnNames.Candidate::isIntervalWord)
                 .count()
@@ -33,8 +35,9 @@ final class TimeIntervals {
   }
 
   /**
-   * Throws if all {@code sampledIds} are times. Integers can be ids too, so they are times only as
-   * start and end, beside two columns with names such as user_id,friend_id.
+   * Throws if at least half of {@code sampledIds} are times, and the others open bounds. Integers
+   * can be ids too, so they are times only as start and end, beside two columns with names such as
+   * user_id,friend_id.
    */
   static void checkIds(
       InputFile file, List<String> names, Columns columns, List<String> sampledIds) {
@@ -45,9 +48,13 @@ final class TimeIntervals {
                 .anyMatch(index -> Columns.areIdColumnNames(names.subList(index - 1, index + 1)));
     List<String> ids =
         sampledIds.stream().filter(id -> !id.isEmpty() && !TextIds.isNullMarker(id)).toList();
+    List<String> otherIds =
+        ids.stream()
+            .filter(id -> !isTime(id) && !(allowsUnixTime && UNIX_TIME.matcher(id).matches()))
+            .toList();
     if (!ids.isEmpty()
-        && ids.stream()
-            .allMatch(id -> isTime(id) || (allowsUnixTime && UNIX_TIME.matcher(id).matches()))) {
+        && otherIds.size() <= ids.size() / 2
+        && otherIds.stream().allMatch(OPEN_BOUND.asMatchPredicate())) {
       throw file.createError(
           "the columns '%s' and '%s' of %s seem to hold times, not ids; set the options source_column and target_column"
               .formatted(names.get(columns.source()), names.get(columns.target()), names));

@@ -152,6 +152,16 @@ class DroppedRowsTest {
     }
   }
 
+  @Property(seed = "2", tries = 100)
+  void refusesOrderOfUnparsedTwelveHourTimes(@ForAll Random random) {
+    String date = "2026-01-15" + (random.nextBoolean() ? ", " : "_");
+    String value = date + (1 + random.nextInt(12)) + ":30 PM";
+    RowCondition condition = parseFilter("c<'" + date + "11:00 AM'").getFirst();
+    assertThatThrownBy(() -> condition.acceptsValue(value)).hasMessageContaining("text order");
+    assertThat(parseFilter("c='" + value + "'").getFirst().acceptsValue(value)).isTrue();
+    assertThat(parseFilter("c>=2026-01-15").getFirst().acceptsValue(value)).isTrue();
+  }
+
   @Test
   void refusesTimestampsOfDifferentZones() {
     RowCondition condition = parseFilter("c<=2026-01-15T11:00Z").getFirst();

@@ -315,6 +315,25 @@ class TextEvidenceTest {
     assertEdges(text, "source_column=a_id target_column=b_id", "1>2");
   }
 
+  @Property(tries = 100, seed = "6")
+  void refusesOpenTimeIntervalAsIds(@ForAll Random random) {
+    String end =
+        List.of("infinity", "present", "NaT", "-", "99991231", "12/31/9999").get(random.nextInt(6));
+    String rows = (" / 1,2,2026-01-01," + end).repeat(1 + random.nextInt(99));
+    assertError("a_id,b_id,start,end" + rows, "", "seem to hold times");
+  }
+
+  @Property(tries = 100, seed = "7")
+  void refusesAttributesBesideTimeColumnsAsIds(@ForAll Random random) {
+    List<String> names =
+        new ArrayList<>(
+            random.nextBoolean()
+                ? List.of("employee", "reports_to", "valid_from", "valid_to", "source_system")
+                : List.of("client", "server", "start_time", "srcbytes", "dstbytes"));
+    Collections.shuffle(names, random);
+    assertError(String.join(",", names) + " / 1,2,3,4,5", "", "source_column");
+  }
+
   @Property(tries = 100, seed = "5")
   void refusesDelimiterBesideEveryTab(@ForAll Random random) throws IOException {
     char delimiter = ",;|".charAt(random.nextInt(3));
