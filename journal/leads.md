@@ -10,6 +10,7 @@ Models found these by reading the code, or saw them once. The README's known iss
 - A layout that is replaced before an earlier release's job [has pinned it](bug-upgraded-job-reads-shared-layout.md) is not detected.
 - The checks for unfinished writers miss plain files that appear in an input of only Delta Lake tables, and a filter column that only staged or new unreadable files in a rejected directory store.
 - Parquet columns `url,target` below `source=wiki/` take the key as the source, and the CSV header `,key,value` takes pandas' row number.
+- Integer years or microseconds in `start,end` or `active_from,active_to` become ids.
 - One fault run left a claim on a bare mount point, for an unknown reason.
 
 ## Failed jobs and dead processes

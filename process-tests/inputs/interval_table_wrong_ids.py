@@ -31,4 +31,11 @@ def check_unbounded_interval(cluster, has_trigger):
     return check_text(cluster, f"user_id,friend_id,start,end\nann,bob,2026-01-01,2026-02-01\nbob,cy,2026-01-05,{end}\n")
 
 
-run_cases([check_source_system, check_byte_counts, check_unbounded_interval])
+def check_without_time_columns(cluster, has_trigger):
+    system, counts = ("source_system", "srcbytes,dstbytes") if has_trigger else ("system", "sent,received")
+    return check_text(cluster, f"employee,reports_to,{system}\n1,2,9\n2,3,9\n") or check_text(
+        cluster, f"client,server,{counts}\nann,bob,100,200\nbob,cy,300,400\n"
+    )
+
+
+run_cases([check_without_time_columns, check_source_system, check_byte_counts, check_unbounded_interval])

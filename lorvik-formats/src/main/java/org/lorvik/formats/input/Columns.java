@@ -140,6 +140,10 @@ record Columns(int source, int target, int weight, String weightProblem) {
             && (!candidates.getFirst().qualifier().isEmpty()
                 || candidates.getFirst().isDomainWord())
             && !file.options.hasIdColumnOption();
+    boolean takesAttributeAsId =
+        !isPositional
+            && !file.options.hasIdColumnOption()
+            && mayBeAttributes(candidates, source > target);
     boolean takesReferrerAsTarget =
         candidates.isEmpty()
             && !file.options.hasIdColumnOption()
@@ -167,6 +171,7 @@ record Columns(int source, int target, int weight, String weightProblem) {
         || target == NONE
         || source == target
         || contradictsOrder
+        || takesAttributeAsId
         || takesReferrerAsTarget
         || takesPandasIndexAsTarget
         || takesInLinksAsTarget
@@ -230,6 +235,17 @@ record Columns(int source, int target, int weight, String weightProblem) {
       }
     }
     return new Columns(source, target, weight, "");
+  }
+
+  /**
+   * Returns true for srcbytes,dstbytes, and for reversed names that are no pair, such as
+   * reports_to,source_system.
+   */
+  private static boolean mayBeAttributes(List<Candidate> candidates, boolean isReversed) {
+    return candidates.size() == 2
+        && (candidates.getFirst().isPairedWith(candidates.getLast())
+            ? candidates.getFirst().qualifier().matches("bytes|packets|pkts")
+            : isReversed && candidates.stream().noneMatch(name -> name.qualifier().isEmpty()));
   }
 
   /** Returns whether each id column that no option selects is the only candidate for its role. */

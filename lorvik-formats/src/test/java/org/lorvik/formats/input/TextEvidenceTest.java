@@ -323,6 +323,15 @@ class TextEvidenceTest {
     assertError("a_id,b_id,start,end" + rows, "", "seem to hold times");
   }
 
+  @Test
+  void refusesAttributesAsIds() throws IOException {
+    assertError("employee,reports_to,source_system / 1,2,3", "", "source_column");
+    assertError("client,server,srcbytes,dstbytes / a,b,1,2", "", "source_column");
+    assertError("client,server,src_pkts,dst_pkts / a,b,1,2", "", "source_column");
+    assertEdges("rel,source_page,links_to / x,1,2", "", "1>2");
+    assertEdges("rel,to_system,from_system / x,a,b", "", "b>a");
+  }
+
   @Property(tries = 100, seed = "7")
   void refusesAttributesBesideTimeColumnsAsIds(@ForAll Random random) {
     List<String> names =
