@@ -5,3 +5,5 @@
 - **Fix.** A command that can end a job says which rule applies. The other changes to `ClusterState` and `ReplicatedJob` since 594b93c were read, and none changes an old command's effect on a job's number or outcome.
 - **Tests.** `operator/upgrade_renumbers_jobs`, `JobRetentionTest`.
 - **Cost and limits.** Three bytes in two commands per job.
+
+Another tester showed that the fix renumbered the jobs of abb781d, which had the new rule without the flag. Its commands are recognized by `leader_start_ms`; the script's `--end-order` tests that, outside CI.

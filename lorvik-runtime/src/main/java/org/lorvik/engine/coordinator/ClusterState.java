@@ -353,16 +353,18 @@ final class ClusterState {
     }
     if (job.hasEnded()) {
       unfinishedJobs.remove(job);
-      job.setEndNumber(getEndedJobCount(), command.getExpiresInEndOrder());
+      // The first builds with that rule set only leader_start_ms.
+      boolean expiresInEndOrder = command.getExpiresInEndOrder() || command.getLeaderStartMs() != 0;
+      job.setEndNumber(getEndedJobCount(), expiresInEndOrder);
       List<ReplicatedJob> endedJobs =
           jobs.values().stream().filter(ReplicatedJob::hasEnded).toList();
       if (endedJobs.size() > MAX_RETAINED_JOB_COUNT) {
         // The retained keys decide which later submissions get a job number, so a replay must use
         // the rule of the command's release.
         ReplicatedJob expiredJob =
-            command.getExpiresInEndOrder()
+            expiresInEndOrder
                 ? Collections.min(
-                    endedJobs, Comparator.comparingLong(ended -> ended.getData().getExpiryNumber()))
+                    endedJobs, Comparator.comparingLong(ReplicatedJob::getExpiryNumber))
                 : endedJobs.get(endedJobs.getFirst().equals(job) ? 1 : 0);
         jobs.remove(expiredJob.getData().getId());
       }

@@ -273,7 +273,8 @@ final class EpochDriver {
     }
     if (failure.getKind() == Failure.Kind.MEMORY_LIMIT
         && !failure.getIsSpillDiskError()
-        && memory.exceedsLargestWorker(failure)) {
+        && memory.exceedsLargestWorker(failure)
+        && memory.exceedsSpillBudgets(failure)) {
       job.failJob(failure.getMessage());
     } else if (failure.getIsFromEarlierEpoch()
         && !job.getReplicated().hasHealthyShardsOn(worker.getIncarnation())) {

@@ -172,6 +172,12 @@ final class JobMemory {
     return failure.getRefusedBytes() > cluster.getPeakWorkerBytes();
   }
 
+  /** Returns whether the allocation that {@code failure} reports fits in no empty spill file. */
+  boolean exceedsSpillBudgets(Failure failure) {
+    return membership.getLiveWorkers().stream()
+        .allMatch(worker -> failure.getRefusedBytes() > worker.getLogBudgetBytes());
+  }
+
   /** Returns whether memory is missing that the cluster has had, or is held by other jobs. */
   boolean isCapacityReduced() {
     return cluster.sumPartitionBytes(membership.getUsableWorkers()) < getPeakClusterBytes()

@@ -249,6 +249,11 @@ final class ReplicatedJob {
     changeState(finalState, timeMs);
   }
 
+  /** A job of this release has ended under it, even if its snapshot lacks expiry_number. */
+  long getExpiryNumber() {
+    return data.getHasMountRecords() ? data.getEndNumber() : data.getExpiryNumber();
+  }
+
   void setEndNumber(long endNumber, boolean expiresInEndOrder) {
     data.setEndNumber(endNumber).setExpiryNumber(expiresInEndOrder ? endNumber : 0);
   }

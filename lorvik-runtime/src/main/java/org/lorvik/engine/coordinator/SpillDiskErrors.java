@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.WorkerInfo;
 
-/** Retries a paused job or a drain on the workers whose disks could not extend a spill file. */
+/** Retries a paused job on the workers whose disks could not extend a spill file. */
 final class SpillDiskErrors {
   private static final long MIN_RETRY_DELAY_MILLIS = 10_000;
   private static final long MAX_RETRY_DELAY_MILLIS = 120_000;
