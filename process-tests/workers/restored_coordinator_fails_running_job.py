@@ -6,8 +6,22 @@ With --control, the coordinator restarts with its latest directory.
 
 import shutil
 import signal
+import time
 
-from fault_cluster import Cluster, run_script
+from fault_cluster import FINAL_STATES, Cluster, run_script
+
+MAX_STALL_SECONDS = 35
+
+
+def wait_for_end_or_stall(cluster, job_id):
+    """Only a new superstep is progress. The job's total duration depends on the machine's load."""
+    deadline = time.monotonic() + MAX_STALL_SECONDS
+    superstep = cluster.get_status(job_id)["superstep"]
+    while (status := cluster.get_status(job_id))["state"] not in FINAL_STATES and time.monotonic() < deadline:
+        if status["superstep"] > superstep:
+            superstep, deadline = status["superstep"], time.monotonic() + MAX_STALL_SECONDS
+        time.sleep(0.05)
+    return status
 
 
 def check_promise(is_control):
@@ -29,7 +43,7 @@ def check_promise(is_control):
             # The coordinator's refusal of an old directory advises this deletion.
             shutil.rmtree(next(cluster.directory.glob("storage/consensus/*")))
         cluster.start_process("c0", "coordinator")
-        status = cluster.wait_for_end(job_id, 35)
+        status = wait_for_end_or_stall(cluster, job_id)
         if status["state"] != "COMPLETED":
             cluster.print_events(job_id)
             return [f"the job is {status['state']} at superstep {status['superstep']}: {status['reason']}"]
