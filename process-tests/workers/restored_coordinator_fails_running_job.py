@@ -11,15 +11,17 @@ import time
 from fault_cluster import FINAL_STATES, Cluster, run_script
 
 MAX_STALL_SECONDS = 35
+MAX_TOTAL_SECONDS = 180
 
 
 def wait_for_end_or_stall(cluster, job_id):
     """Only a new superstep is progress. The job's total duration depends on the machine's load."""
     deadline = time.monotonic() + MAX_STALL_SECONDS
+    total_deadline = time.monotonic() + MAX_TOTAL_SECONDS
     superstep = cluster.get_status(job_id)["superstep"]
     while (status := cluster.get_status(job_id))["state"] not in FINAL_STATES and time.monotonic() < deadline:
         if status["superstep"] > superstep:
-            superstep, deadline = status["superstep"], time.monotonic() + MAX_STALL_SECONDS
+            superstep, deadline = status["superstep"], min(total_deadline, time.monotonic() + MAX_STALL_SECONDS)
         time.sleep(0.05)
     return status
 

@@ -2,6 +2,7 @@ package org.lorvik.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -62,6 +64,14 @@ class SimulatorTest {
 
     assertThat(second.queue.getHistoryHash()).isEqualTo(first.queue.getHistoryHash());
     assertThat(second.eventCounts).isEqualTo(first.eventCounts);
+  }
+
+  /** An expected failure; see journal/bug-simulator-seeds-open.md. */
+  @ParameterizedTest
+  @CsvSource({"7013478, the job has ended", "7009639, not enough memory"})
+  void stillFailsOrPausesStartingJob(long seed, String reason) {
+    assertThatThrownBy(() -> Simulation.runSeed(seed, false))
+        .hasMessageContainingAll(reason, "at superstep -1");
   }
 
   @ParameterizedTest
