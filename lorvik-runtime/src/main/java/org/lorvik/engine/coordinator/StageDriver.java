@@ -162,6 +162,10 @@ final class StageDriver {
 
   void handleResult(TaskResult result) {
     hasNewWork = true;
+    if (result.hasFailure() && membershipVersion != membership.getVersion()) {
+      // A paused job has not yet dropped the attempts that a reconnection cancelled.
+      requeueLostAttempts();
+    }
     Attempt attempt = attempts.finishAttempt(result.getAttemptName());
     if (attempt == null) {
       return;

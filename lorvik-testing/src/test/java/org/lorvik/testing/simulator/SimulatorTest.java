@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -66,12 +65,16 @@ class SimulatorTest {
     assertThat(second.eventCounts).isEqualTo(first.eventCounts);
   }
 
-  /** An expected failure; see journal/bug-simulator-seeds-open.md. */
-  @ParameterizedTest
-  @CsvSource({"7013478, the job has ended", "7009639, not enough memory"})
-  void stillFailsOrPausesStartingJob(long seed, String reason) {
-    assertThatThrownBy(() -> Simulation.runSeed(seed, false))
-        .hasMessageContainingAll(reason, "at superstep -1");
+  /** An expected failure; see journal/bug-starting-job-lacks-memory.md. */
+  @Test
+  void stillPausesStartingJob() {
+    assertThatThrownBy(() -> Simulation.runSeed(7009639, false))
+        .hasMessageContainingAll("PAUSED 'not enough memory", "at superstep -1");
+  }
+
+  @Test
+  void cancelledAttemptFailsNoPausedImport() {
+    assertThatCode(() -> Simulation.runSeed(7013478, false)).doesNotThrowAnyException();
   }
 
   @ParameterizedTest
