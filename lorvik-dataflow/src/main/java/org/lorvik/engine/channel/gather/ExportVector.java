@@ -2,19 +2,16 @@ package org.lorvik.engine.channel.gather;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.exchange.Chunk;
 import org.lorvik.engine.exchange.ExchangeContext;
 import org.lorvik.engine.exchange.ExportRequest;
 import org.lorvik.engine.exchange.SlotExport;
 import org.lorvik.engine.exchange.TransferSender;
 import org.lorvik.engine.log.LogSegment;
-import org.lorvik.engine.memory.ChangeCodec;
-import org.lorvik.engine.memory.ChangeColumn;
-import org.lorvik.engine.memory.CompilationBarrier;
-import org.lorvik.engine.memory.DifferenceCodec;
 import org.lorvik.engine.memory.NativeBuffer;
-import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /**
@@ -45,6 +42,7 @@ final class ExportVector implements AutoCloseable {
 
   private final ExchangeContext context;
   private final GatherChannel channel;
+  private final SlotCodec codec;
   private final Chunk.Type differenceType;
   private final boolean keepsValues;
   private final int firstSlot;
@@ -56,6 +54,7 @@ final class ExportVector implements AutoCloseable {
   ExportVector(ExchangeContext context, GatherChannel channel, ShardAssignment shard) {
     this.context = context;
     this.channel = channel;
+    this.codec = channel.createSlotCodec(context);
     this.differenceType = channel.getDifferenceType();
     this.keepsValues = differenceType.hasDifferences();
     long[] firstSlots = channel.getFirstSlots();
@@ -102,7 +101,13 @@ final class ExportVector implements AutoCloseable {
           @Override
           public RangeSender openRange(int start, int end) {
             return new RangeSender(
-                context, subscribers, type, transfers, getFirstSlot(start), getFirstSlot(end));
+                context,
+                subscribers,
+                codec,
+                type,
+                transfers,
+                getFirstSlot(start),
+                getFirstSlot(end));
           }
 
           @Override
@@ -114,8 +119,7 @@ final class ExportVector implements AutoCloseable {
               sender.appendPartition(
                   getFirstSlot(index),
                   getSlotCount(index),
-                  decodeEntry(
-                      type, column, getSlotCount(index), context.secondScratches[threadIndex]));
+                  codec.decodeEntry(threadIndex, type, column, getSlotCount(index)));
             }
           }
         });
@@ -128,16 +132,6 @@ final class ExportVector implements AutoCloseable {
         values.close();
       }
     }
-  }
-
-  private static long decodeEntry(Chunk.Type type, long entry, int count, ScratchBuffer scratch) {
-    if (type == Chunk.Type.CHANGES) {
-      return ChangeCodec.decodeColumn(entry, count, scratch).address();
-    }
-    long values = scratch.reserveLongs(count);
-    CompilationBarrier.runSeparately(
-        () -> DifferenceCodec.decodeValues(entry, count, /* shift= */ 0, values));
-    return values;
   }
 
   private void sendPartitions(List<Subscriber> subscribers, PartitionSource source) {
@@ -182,7 +176,7 @@ final class ExportVector implements AutoCloseable {
     NativeBuffer values = latestValues[partitionIndex];
     if (values == null) {
       values =
-          context.bufferManager.allocateBuffer((long) getSlotCount(partitionIndex) * Long.BYTES);
+          context.bufferManager.allocateBuffer(codec.getHistoryBytes(getSlotCount(partitionIndex)));
       latestValues[partitionIndex] = values;
       values.transferPinToWorkingSet();
     }
@@ -244,7 +238,7 @@ final class ExportVector implements AutoCloseable {
     @Override
     public RangeSender openRange(int start, int end) {
       return new RangeSender(
-          context, subscribers, sentType, transfers, getFirstSlot(start), getFirstSlot(end));
+          context, subscribers, codec, sentType, transfers, getFirstSlot(start), getFirstSlot(end));
     }
 
     @Override
@@ -255,86 +249,35 @@ final class ExportVector implements AutoCloseable {
       }
       try (var _ = context.bufferManager.openWorkingSet()) {
         request.partitions()[index].pinState();
-        if (sentType == Chunk.Type.CHANGES) {
-          CompilationBarrier.runSeparately(() -> sendChanges(threadIndex, index, sender));
-        } else {
-          sendValues(threadIndex, index, sender);
-        }
-        if (request.segment() != null && loggedType != sentType) {
-          long latest = pinLatestValues(index);
-          logPartition(
-              index,
-              loggedType,
-              latest,
-              latest,
-              context.secondScratches[threadIndex].reserveLongs(count));
+        long history = pinLatestValues(index);
+        Consumer<NativeBuffer> log = openLog(index);
+        sender.appendPartition(
+            getFirstSlot(index),
+            count,
+            codec.encodeOutbox(
+                threadIndex,
+                getOutbox(index),
+                count,
+                sentType,
+                history,
+                loggedType == sentType ? log : null));
+        if (log != null && loggedType != sentType) {
+          codec.logHistory(threadIndex, count, history, log);
         }
       }
     }
 
-    /** Logs and sends the slots, and updates the latest values. */
-    private void sendValues(int threadIndex, int index, RangeSender sender) {
-      int count = getSlotCount(index);
-      long values = context.secondScratches[threadIndex].reserveLongs(count);
-      CompilationBarrier.runSeparately(
-          () ->
-              getOutbox(index)
-                  .writeExportVector(threadIndex, values, context.scratches[threadIndex]));
-      if (!keepsValues) {
-        DifferenceCodec.swapWithZero(values, count, channel.getSpec().getAbsentBits());
-      }
-      logPartition(index, sentType, values, keepsValues ? pinLatestValues(index) : values, values);
-      sender.appendPartition(getFirstSlot(index), count, values);
-    }
-
-    /**
-     * Writes {@code values} as slots of {@code type} to {@code target}, logs those if that is the
-     * logged type, and copies the values to {@code previous}.
-     */
-    private void logPartition(int index, Chunk.Type type, long values, long previous, long target) {
-      int count = getSlotCount(index);
-      long previousMask = type == Chunk.Type.DIFFERENCES ? -1 : 0;
-      int shift = channel.getSpec().roundedBitCount();
-      CompilationBarrier.runSeparately(
-          () ->
-              DifferenceCodec.computeDifferences(
-                  values, count, previous, previousMask, shift, target));
+    /** A smaller copy of the entry waits for the disk, and the next partition reuses its buffer. */
+    private @Nullable Consumer<NativeBuffer> openLog(int partitionIndex) {
       LogSegment segment = request.segment();
-      if (segment != null && type == loggedType) {
-        try (NativeBuffer column =
-            context.bufferManager.acquireBuffer(DifferenceCodec.getMaxEncodedSize(count))) {
-          column.truncateSize(DifferenceCodec.encodeValues(target, count, column.getAddress()));
-          // A smaller copy waits for the disk, and the next partition reuses this buffer.
-          segment.addEntry(
-              type.getEntryKey(index, channel.getIndex()),
-              context.bufferManager.copyBuffer(column));
-        }
-      }
+      long key = loggedType.getEntryKey(partitionIndex, channel.getIndex());
+      return segment == null
+          ? null
+          : entry -> segment.addEntry(key, context.bufferManager.copyBuffer(entry));
     }
 
-    /** Logs and sends the changes of the latest values, and applies them. */
-    private void sendChanges(int threadIndex, int index, RangeSender sender) {
-      int count = getSlotCount(index);
-      ChangeColumn column = ChangeColumn.createEmpty(context.secondScratches[threadIndex], count);
-      CompilationBarrier.runSeparately(
-          () -> getOutbox(index).findChanges(pinLatestValues(index), column));
-      LogSegment segment = request.segment();
-      if (segment != null && loggedType == sentType) {
-        try (NativeBuffer list =
-            context.bufferManager.acquireBuffer(ChangeCodec.getMaxEncodedSize(count))) {
-          ChangeCodec changes = new ChangeCodec(list.getAddress());
-          CompilationBarrier.runSeparately(() -> changes.appendColumn(column));
-          list.truncateSize(changes.finishList());
-          segment.addEntry(
-              sentType.getEntryKey(index, channel.getIndex()),
-              context.bufferManager.copyBuffer(list));
-        }
-      }
-      sender.appendPartition(getFirstSlot(index), count, column.address());
-    }
-
-    private GatherOutbox getOutbox(int partitionIndex) {
-      return channel.getOutbox(request.partitions()[partitionIndex]);
+    private Outbox getOutbox(int partitionIndex) {
+      return request.partitions()[partitionIndex].getOutbox(channel.getIndex());
     }
   }
 }

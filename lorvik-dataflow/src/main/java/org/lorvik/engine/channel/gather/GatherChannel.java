@@ -53,7 +53,7 @@ public class GatherChannel extends ShardChannel {
   }
 
   @Override
-  public final long getOutboxLongCount(int vertexCount) {
+  public long getOutboxLongCount(int vertexCount) {
     return (long) getColumnCount(getSpec()) * vertexCount;
   }
 
@@ -107,6 +107,11 @@ public class GatherChannel extends ShardChannel {
   /** Returns the type of the chunks between keyframes. With {@code VALUES}, all are keyframes. */
   protected Chunk.Type getDifferenceType() {
     return getSpec().alwaysDense() ? Chunk.Type.DIFFERENCES : Chunk.Type.VALUES;
+  }
+
+  /** Creates one shard's codec of the export slots. */
+  protected SlotCodec createSlotCodec(ExchangeContext context) {
+    return new ScalarSlotCodec(context, getSpec());
   }
 
   /** Returns the number of inbox entries in a block. No chunk spans two blocks. */

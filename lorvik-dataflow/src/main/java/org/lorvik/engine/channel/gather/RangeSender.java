@@ -10,12 +10,12 @@ import org.lorvik.engine.exchange.TransferSender;
 /** Copies a range of slots to every subscriber's payloads, one partition after another. */
 final class RangeSender implements AutoCloseable {
   // A writer pins a payload, and the slots of one chunk of its subscription.
-  private static final long MAX_VALUE_BYTES = Long.BYTES + 1;
   private static final long SUBSCRIPTION_BYTES = 64 << 10;
 
-  // Payloads shrink, down to this length, until the unfinished ones take this share of the memory
+  // Payloads shrink, between these sizes, until the unfinished ones take this share of the memory
   // limit.
-  private static final int MIN_CHUNK_LENGTH = 4096;
+  private static final long MIN_PAYLOAD_BYTES = 4096 * (Long.BYTES + 1);
+  private static final long MAX_PAYLOAD_BYTES = Chunk.MAX_VALUE_COUNT * (Long.BYTES + 1);
   private static final int PAYLOAD_MEMORY_DIVISOR = 64;
 
   // The writers that keep their pins take at most this share of the memory limit.
@@ -30,6 +30,7 @@ final class RangeSender implements AutoCloseable {
   RangeSender(
       ExchangeContext context,
       List<Subscriber> subscribers,
+      SlotCodec codec,
       Chunk.Type type,
       TransferSender transfers,
       int startSlot,
@@ -42,16 +43,19 @@ final class RangeSender implements AutoCloseable {
     long payloadBytes =
         context.getThreadShareBytes(PAYLOAD_MEMORY_DIVISOR) / Math.max(1, writers.length);
     int maxChunkLength =
-        Math.clamp(payloadBytes / MAX_VALUE_BYTES, MIN_CHUNK_LENGTH, Chunk.MAX_VALUE_COUNT);
+        (int)
+            (Math.clamp(payloadBytes, MIN_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES)
+                / codec.getMaxSlotBytes());
     long pinnedCount =
         context.getThreadShareBytes(MEMORY_DIVISOR)
-            / (maxChunkLength * MAX_VALUE_BYTES + SUBSCRIPTION_BYTES);
+            / (maxChunkLength * codec.getMaxSlotBytes() + SUBSCRIPTION_BYTES);
     try {
       for (int index = 0; index < writers.length; index++) {
 
         writers[index] =
             new SlotWriter(
                 subscribers.get(index),
+                codec.createEncoder(type),
                 type,
                 transfers,
                 startSlot,
@@ -78,7 +82,7 @@ final class RangeSender implements AutoCloseable {
     return false;
   }
 
-  /** Appends {@code count} int64 slots, or for {@code CHANGES} their {@code ChangeColumn}. */
+  /** Appends a {@link SlotCodec} column of {@code count} slots. */
   void appendPartition(int firstSlot, int count, long source) {
     if (!transfers.isAbandoned()) {
       for (SlotWriter writer : writers) {

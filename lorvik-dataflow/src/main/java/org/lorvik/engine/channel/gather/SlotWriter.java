@@ -9,11 +9,7 @@ import org.lorvik.engine.exchange.Chunk;
 import org.lorvik.engine.exchange.SlotList;
 import org.lorvik.engine.exchange.TransferSender;
 import org.lorvik.engine.memory.BufferManager;
-import org.lorvik.engine.memory.ChangeCodec;
-import org.lorvik.engine.memory.ChangeColumn;
 import org.lorvik.engine.memory.CompilationBarrier;
-import org.lorvik.engine.memory.DifferenceCodec;
-import org.lorvik.engine.memory.DifferenceWriter;
 import org.lorvik.engine.memory.NativeBuffer;
 
 /**
@@ -24,6 +20,7 @@ final class SlotWriter implements AutoCloseable {
   private static final int FIRST_SEARCH_LENGTH = 16;
 
   private final Subscriber subscriber;
+  private final PayloadEncoder encoder;
   private final Chunk.Type type;
   private final TransferSender transfers;
   private final int endSlot;
@@ -33,8 +30,6 @@ final class SlotWriter implements AutoCloseable {
   private @Nullable NativeBuffer subscription;
   private @Nullable NativeBuffer payload;
   private boolean isPinned;
-  private @Nullable ChangeCodec changes;
-  private final DifferenceWriter differences = new DifferenceWriter();
 
   // The current payload's slots: their list, their first index in it, and the next one's segment.
   private SlotList slots = new SlotList(0);
@@ -56,6 +51,7 @@ final class SlotWriter implements AutoCloseable {
    */
   SlotWriter(
       Subscriber subscriber,
+      PayloadEncoder encoder,
       Chunk.Type type,
       TransferSender transfers,
       int startSlot,
@@ -65,6 +61,7 @@ final class SlotWriter implements AutoCloseable {
     this.maxCount = maxCount;
     this.keepsPins = keepsPins;
     this.subscriber = subscriber;
+    this.encoder = encoder;
     this.type = type;
     this.transfers = transfers;
     this.endSlot = endSlot;
@@ -79,19 +76,17 @@ final class SlotWriter implements AutoCloseable {
   /**
    * Appends the subscribed values of the partition with the slots {@code [firstSlot, nextSlot)}.
    *
-   * @param source the partition's int64 slots, or for {@code CHANGES} its {@link ChangeColumn}
+   * @param source the partition's {@link SlotCodec} column
    */
   void appendValues(int firstSlot, int nextSlot, long source, BufferManager bufferManager) {
     while (needsSlotBelow(nextSlot)) {
       pinBuffers();
       NativeBuffer current = payload;
       if (current == null) {
-        current = Chunk.createPayload(bufferManager, type, channel, offset, count, getCapacity());
-        changes =
-            type == Chunk.Type.CHANGES
-                ? new ChangeCodec(current.getAddress() + Chunk.HEADER_BYTES)
-                : null;
-        differences.startColumn(current.getAddress() + Chunk.HEADER_BYTES);
+        current =
+            Chunk.createPayload(
+                bufferManager, type, channel, offset, count, encoder.getMaxEncodedSize(count));
+        encoder.startPayload(current.getAddress() + Chunk.HEADER_BYTES, count);
         payload = current;
       }
       appendSegment(firstSlot, nextSlot, source);
@@ -147,12 +142,6 @@ final class SlotWriter implements AutoCloseable {
     }
   }
 
-  private long getCapacity() {
-    return type == Chunk.Type.CHANGES
-        ? ChangeCodec.getMaxEncodedSize(count)
-        : DifferenceCodec.getMaxEncodedSize(count);
-  }
-
   /** Appends the current segment's slots below {@code nextSlot}. */
   private void appendSegment(int firstSlot, int nextSlot, long source) {
     long offsets = slots.getOffsetsAddress() + (long) firstIndex * Character.BYTES;
@@ -160,15 +149,10 @@ final class SlotWriter implements AutoCloseable {
     int start = writtenCount;
     int end =
         findEnd(offsets, Math.min(count, slots.getEnd(segment) - firstIndex), nextSlot - base);
-    ChangeCodec list = changes;
-    if (list != null) {
-      ChangeColumn column = new ChangeColumn(source, nextSlot - firstSlot);
-      CompilationBarrier.runSeparately(
-          () -> list.appendSelection(column, offsets, firstSlot - base, start, end));
-    } else {
-      CompilationBarrier.runSeparately(
-          () -> differences.appendSelection(source, offsets, firstSlot - base, start, end));
-    }
+    CompilationBarrier.runSeparately(
+        () ->
+            encoder.appendSelection(
+                source, nextSlot - firstSlot, offsets, firstSlot - base, start, end));
     writtenCount = end;
   }
 
@@ -193,8 +177,7 @@ final class SlotWriter implements AutoCloseable {
   }
 
   private void sendPayload(NativeBuffer current, BufferManager bufferManager) {
-    current.truncateSize(
-        Chunk.HEADER_BYTES + (changes != null ? changes.finishList() : differences.finishColumn()));
+    current.truncateSize(Chunk.HEADER_BYTES + encoder.finishPayload());
     payload = null;
     transfers.sendUnorderedChunk(subscriber.shard(), bufferManager.shrinkBuffer(current));
   }
