@@ -25,7 +25,7 @@ public final class BreadthFirstSearch implements VertexProgram {
   private final SourceSet sources;
   private final SearchSchedule schedule;
 
-  /** Reads {@code source}, which is one id or several separated by commas, or a source file. */
+  /** Reads {@code source}, which is one id or several separated by commas, or a source file, and {@code predecessors}. */
   public BreadthFirstSearch(Schema schema, Parameters parameters) {
     sources = SourceSet.requireSources(schema, parameters);
     depth = schema.addLongProperty("depth");
@@ -34,7 +34,7 @@ public final class BreadthFirstSearch implements VertexProgram {
             "candidates",
             ChannelOptions.toNeighbors(Direction.OUT).withCombiner(Combiner.MIN),
             depth);
-    schedule = new SearchSchedule(schema, new HopDistances());
+    schedule = new SearchSchedule(schema, parameters, new HopDistances());
   }
 
   @Override
@@ -48,6 +48,7 @@ public final class BreadthFirstSearch implements VertexProgram {
 
   @Override
   public void computeVertex(Vertex vertex) {
+if (schedule.computeAfterSearch(vertex)) { return; }
     long candidate = vertex.getCombinedMessage(candidates);
     if (schedule.isDeep(vertex)) {
       computeDeepVertex(vertex, candidate);
@@ -55,7 +56,7 @@ public final class BreadthFirstSearch implements VertexProgram {
     }
     if (vertex.getSuperstep() == 0) {
       vertex.setValue(depth, Long.MAX_VALUE);
-      candidate = sources.containsVertex(vertex) ? 0 : Long.MAX_VALUE;
+      if (sources.containsVertex(vertex)) { candidate = 0; schedule.addSource(vertex); }
     }
     if (candidate < vertex.getValue(depth)) {
       vertex.setValue(depth, candidate);
@@ -67,6 +68,7 @@ public final class BreadthFirstSearch implements VertexProgram {
 
   @Override
   public void computeMaster(Master master) {
+if (schedule.computeAfterSearch(master)) { return; }
     DistanceLimit limit = schedule.getLimit();
     if (schedule.isDeep(master)) {
       limit.adaptWindow(master, /* isDeep= */ true);
@@ -92,8 +94,8 @@ public final class BreadthFirstSearch implements VertexProgram {
 
   private final class HopDistances implements ChainShortcut.Distances {
     @Override
-    public boolean isReached(GraphPartition partition, int position) {
-      return partition.getValue(depth, position) < Long.MAX_VALUE;
+    public double getDistance(GraphPartition partition, int position) {
+      return toDistance(partition.getValue(depth, position));
     }
 
     @Override

@@ -20,7 +20,12 @@ import org.lorvik.api.Vertex;
 final class ChainShortcut {
   /** A program's view of its property and its monotone channel. */
   interface Distances {
-    boolean isReached(GraphPartition partition, int position);
+    /** Returns infinity for an unreached vertex. */
+double getDistance(GraphPartition partition, int position);
+
+default boolean isReached(GraphPartition partition, int position) {
+  return getDistance(partition, position) < Double.POSITIVE_INFINITY;
+}
 
     double getLength(PartitionEdges edges, int edge);
 

@@ -16,6 +16,12 @@ final class ParameterChecks {
     return (int) count;
   }
 
+  static boolean readFlag(Parameters parameters, String name) {
+    String text = parameters.hasValue(name) ? parameters.getString(name) : "false";
+    checkParameter(text.matches("true|false"), name, "true or false", text);
+    return text.equals("true");
+  }
+
   static void checkParameter(boolean isValid, String name, String expected, Object value) {
     if (!isValid) {
       throw new IllegalArgumentException(

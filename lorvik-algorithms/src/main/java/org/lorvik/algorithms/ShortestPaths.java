@@ -25,7 +25,7 @@ public final class ShortestPaths implements VertexProgram {
   private final DoubleAggregator minSourceWeight;
   private final SearchSchedule schedule;
 
-  /** Reads {@code source}, which is one id or several separated by commas, or a source file. */
+  /** Reads {@code source}, which is one id or several separated by commas, or a source file, and {@code predecessors}. */
   public ShortestPaths(Schema schema, Parameters parameters) {
     sources = SourceSet.requireSources(schema, parameters);
     schema.requireNonNegativeWeights();
@@ -39,7 +39,7 @@ public final class ShortestPaths implements VertexProgram {
             distance);
     minSourceWeight = schema.addDoubleAggregator("min_source_weight", Combiner.MIN);
     schema.requireEdges(Direction.OUT);
-    schedule = new SearchSchedule(schema, new WeightedDistances());
+    schedule = new SearchSchedule(schema, parameters, new WeightedDistances());
   }
 
   @Override
@@ -53,6 +53,7 @@ public final class ShortestPaths implements VertexProgram {
 
   @Override
   public void computeVertex(Vertex vertex) {
+if (schedule.computeAfterSearch(vertex)) { return; }
     if (vertex.getSuperstep() == 0) {
       initializeVertex(vertex);
       return;
@@ -74,6 +75,7 @@ public final class ShortestPaths implements VertexProgram {
 
   @Override
   public void computeMaster(Master master) {
+if (schedule.computeAfterSearch(master)) { return; }
     DistanceLimit limit = schedule.getLimit();
     if (master.getGraphEdgeCount() < DeepSearch.MIN_EDGE_COUNT) {
       limit.setWindow(master, Double.POSITIVE_INFINITY);
@@ -89,7 +91,7 @@ public final class ShortestPaths implements VertexProgram {
   private void initializeVertex(Vertex vertex) {
     boolean isSource = sources.containsVertex(vertex);
     vertex.setValue(distance, isSource ? 0 : Double.POSITIVE_INFINITY);
-    if (isSource) {
+    if (isSource) { schedule.addSource(vertex);
       vertex.sendToNeighbors(candidates, 0);
       schedule.getLimit().countFinalSender(vertex);
       for (int edge = 0; edge < vertex.getOutDegree(); edge++) {
@@ -103,8 +105,8 @@ public final class ShortestPaths implements VertexProgram {
 
   private final class WeightedDistances implements ChainShortcut.Distances {
     @Override
-    public boolean isReached(GraphPartition partition, int position) {
-      return partition.getValue(distance, position) < Double.POSITIVE_INFINITY;
+    public double getDistance(GraphPartition partition, int position) {
+      return partition.getValue(distance, position);
     }
 
     @Override

@@ -30,8 +30,8 @@ final class ProgramOptions {
           "pagerank", Set.of("iterations", "tolerance", "damping", "source", "weighted"),
           "cdlp", Set.of("iterations"),
           "louvain", Set.of("resolution"),
-          "sssp", Set.of("source"),
-          "bfs", Set.of("source"),
+          "sssp", Set.of("source", "predecessors"),
+          "bfs", Set.of("source", "predecessors"),
           "wcc", Set.of());
 
   /** The candidates of shell completion. */
@@ -90,6 +90,9 @@ final class ProgramOptions {
       names = "--weighted",
       description = "pagerank: divide a rank in proportion to the edge weights.")
   private boolean isWeighted;
+
+@Option(names = "--predecessors", description = "sssp and bfs: add a column with the previous vertex on a shortest path.")
+private boolean hasPredecessors;
 
   @Option(names = "--jar", paramLabel = "FILE", description = "A local jar with a vertex program.")
   @Nullable Path jar;
@@ -163,6 +166,7 @@ final class ProgramOptions {
     if (isWeighted) {
       parameters.put("weighted", "true");
     }
+if (hasPredecessors) { parameters.put("predecessors", "true"); }
     namedParameters.forEach(
         (key, value) ->
             checkUsage(parameters.put(key, value) == null, "--param " + key + " repeats --" + key));
