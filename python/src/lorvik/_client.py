@@ -22,8 +22,10 @@ _UPLOAD_WAIT_SECONDS = 20
 _ALGORITHM_CLASSES = {
     "bfs": "org.lorvik.algorithms.BreadthFirstSearch",
     "cdlp": "org.lorvik.algorithms.LabelPropagation",
+    "harmonic": "org.lorvik.algorithms.HarmonicCentrality",
     "louvain": "org.lorvik.algorithms.louvain.Louvain",
     "pagerank": "org.lorvik.algorithms.PageRank",
+    "scc": "org.lorvik.algorithms.StrongComponents",
     "sssp": "org.lorvik.algorithms.ShortestPaths",
     "wcc": "org.lorvik.algorithms.ConnectedComponents",
 }

@@ -15,7 +15,7 @@ public final class Algorithms {
           "cdlp", LabelPropagation.class,
           "louvain", Louvain.class,
           "wcc", ConnectedComponents.class,
-          "bfs", BreadthFirstSearch.class);
+          "bfs", BreadthFirstSearch.class, "harmonic", HarmonicCentrality.class, "scc", StrongComponents.class);
 
   private Algorithms() {}
 

@@ -1,5 +1,10 @@
 package org.lorvik.algorithms;
 
+import java.util.ArrayList;
+import org.lorvik.api.Channel;
+import org.lorvik.api.DoubleVectorChannel;
+import java.util.List;
+import java.util.SortedMap;
 import static org.lorvik.algorithms.ParameterChecks.checkParameter;
 
 import org.jspecify.annotations.Nullable;
@@ -24,7 +29,7 @@ import org.lorvik.api.VertexBatch;
  *
  * <p>The initial rank, the teleported rank and the rank of dangling vertices are spread over the
  * sources in proportion to their weights, or evenly over all vertices if there are none. Vertex
- * values replace the initial ranks.
+ * values replace the initial ranks. Each topic of a source file has its own ranks, and all share one vector channel.
  */
 public final class PageRank implements BatchProgram {
   private static final int DEFAULT_ITERATION_COUNT = 20;
@@ -47,15 +52,11 @@ public final class PageRank implements BatchProgram {
 
   private static final double MAX_TOTAL_WEIGHT = 1e250;
 
-  private final DoubleProperty rank;
-  private final @Nullable DoubleProperty totalWeight;
-  private final DoubleChannel contributions;
-  private final DoubleAggregator danglingRank;
-  private final DoubleAggregator rankChange;
-  private final DoubleGlobal teleportRank;
-  private final @Nullable SourceSet sources;
-  private final @Nullable InitialRanks initialRanks;
-  private final double damping;
+  private final List<RankColumn> columns = new ArrayList<>();
+private final @Nullable DoubleProperty totalWeight;
+private final Channel contributions;
+private final String topicNames;
+private final double damping;
   private final double tolerance;
   private final boolean stopsAtTolerance;
   private final int iterationCount;
@@ -63,9 +64,13 @@ public final class PageRank implements BatchProgram {
   /** Earlier supersteps leave the rank column constant, so checkpoints store nothing for it. */
   private final int firstStoredSuperstep;
 
-  private final double[] ranks = new double[VertexBatch.MAX_VERTEX_COUNT];
-  private final double[] values = new double[VertexBatch.MAX_VERTEX_COUNT];
   private final int[] outDegrees = new int[VertexBatch.MAX_VERTEX_COUNT];
+private final double[] divisors = new double[VertexBatch.MAX_VERTEX_COUNT];
+private final double[] danglingFlags = new double[VertexBatch.MAX_VERTEX_COUNT];
+private final double[] totalWeights = new double[VertexBatch.MAX_VERTEX_COUNT];
+// By column.
+private final double[][] messages;
+private final double[][] sentValues;
 
   /**
    * Reads {@code iterations}, {@code tolerance}, {@code damping}, {@code source}, {@code weighted}.
@@ -78,124 +83,103 @@ public final class PageRank implements BatchProgram {
         ParameterChecks.readIterationCount(
             parameters, stopsAtTolerance ? Integer.MAX_VALUE : DEFAULT_ITERATION_COUNT);
     firstStoredSuperstep = stopsAtTolerance ? 0 : iterationCount - 1;
-    String weighted = parameters.hasValue("weighted") ? parameters.getString("weighted") : "false";
+    
     checkParameter(tolerance > 0, "tolerance", "positive", tolerance);
     checkParameter(damping >= 0 && damping < 1, "damping", "at least 0 and below 1", damping);
-    checkParameter(weighted.matches("true|false"), "weighted", "true or false", weighted);
+    boolean isWeighted = ParameterChecks.readFlag(parameters, "weighted");
     boolean allowsRounding =
         Math.min(tolerance, DEFAULT_TOLERANCE) * (1 - damping) >= MIN_ROUNDING_MARGIN;
     int precision = allowsRounding ? PRECISION : Double.PRECISION;
-    sources = SourceSet.findSources(schema, parameters).orElse(null);
-    schema.readSourceWeights();
-
-    rank = schema.addDoubleProperty("rank");
+    SourceSet sources = SourceSet.findSources(schema, parameters).orElse(null);
+schema.readSourceWeights();
+SortedMap<String, SourceSet> topics = schema.readSourceTopics();
+topics.forEach((name, topicSources) -> columns.add(new RankColumn(schema, name, topicSources, damping, isWeighted)));
+if (topics.isEmpty()) {
+  columns.add(new RankColumn(schema, "rank", sources, damping, isWeighted));
+}
+topicNames = String.join(",", topics.keySet());
+messages = columns.stream().map(column -> column.ranks).toArray(double[][]::new);
+sentValues = columns.stream().map(column -> column.values).toArray(double[][]::new);
     ChannelOptions options =
         ChannelOptions.toNeighbors(Direction.OUT)
             .withCombiner(Combiner.SUM)
             .withAlwaysDense()
             .withPrecision(precision);
-    if (weighted.equals("true")) {
+    if (isWeighted) {
       schema.requireNonNegativeWeights();
       totalWeight = schema.addDoubleProperty("total_weight");
       options = options.withEdgeFunction((value, weight) -> value * weight);
     } else {
       totalWeight = null;
     }
-    contributions = schema.addDoubleChannel("contributions", options);
-    danglingRank = schema.addDoubleAggregator("dangling_rank", Combiner.SUM);
-    rankChange = schema.addDoubleAggregator("l1_change", Combiner.SUM);
-    teleportRank = schema.addDoubleGlobal("teleport_rank");
-    initialRanks =
-        schema.hasVertexValues() ? new InitialRanks(schema, rank, totalWeight != null) : null;
-  }
+    contributions = columns.size() == 1 ? schema.addDoubleChannel("contributions", options)
+  : schema.addDoubleVectorChannel("contributions", columns.size(), options);
+}
 
-  @Override
-  public void computeBatch(VertexBatch batch) {
-    int superstep = batch.getContext().getSuperstep();
-    computeRanks(batch, superstep);
+@Override
+public void computeBatch(VertexBatch batch) {
+  int superstep = batch.getContext().getSuperstep();
+  if (contributions instanceof DoubleVectorChannel vectors) {
+    batch.readCombinedMessages(vectors, messages);
+  } else {
+    batch.readCombinedMessages((DoubleChannel) contributions, messages[0]);
+  }
+  if (totalWeight == null) {
+    readOutDegrees(batch);
+  } else {
+    readTotalWeights(batch, superstep, totalWeight);
+  }
+  for (RankColumn column : columns) {
+    column.computeRanks(batch, superstep, totalWeight == null ? null : totalWeights);
     if (superstep >= firstStoredSuperstep) {
-      storeRanks(batch);
+      column.storeRanks(batch);
     }
     if (superstep < iterationCount) {
-      if (totalWeight == null) {
-        sendRanks(batch);
-      } else {
-        sendWeightedRanks(batch, totalWeight);
-      }
+      column.computeContributions(batch, danglingFlags, divisors);
     }
   }
-
-  private void computeRanks(VertexBatch batch, int superstep) {
-    int count = batch.getVertexCount();
-    batch.readCombinedMessages(contributions, ranks);
-    for (int index = 0; index < count; index++) {
-      ranks[index] *= damping;
-    }
-    if (superstep == 1 && initialRanks != null) {
-      for (int index = 0; index < count; index++) {
-        ranks[index] *= initialRanks.normalizeRank(batch.getVertex(index));
-      }
-    }
-    SuperstepContext context = batch.getContext();
-    double share = superstep == 0 ? getTeleportShare(context) : context.getGlobal(teleportRank);
-    for (int index = 0; index < count; index++) {
-      ranks[index] += sources == null ? share : share * sources.getWeight(batch.getVertex(index));
-    }
-    if (superstep == 0 && initialRanks != null) {
-      for (int index = 0; index < count; index++) {
-        Vertex vertex = batch.getVertex(index);
-        ranks[index] = initialRanks.takeRank(vertex, ranks[index]);
-        if (totalWeight != null) {
-          initialRanks.checkQuotient(vertex, ranks[index], sumEdgeWeights(vertex));
-        }
-      }
-    }
+  if (superstep < iterationCount) {
+    sendContributions(batch);
   }
+}
 
-  private void storeRanks(VertexBatch batch) {
-    batch.readValues(rank, values);
+private void readOutDegrees(VertexBatch batch) {
+  batch.readOutDegrees(outDegrees);
+  for (int index = 0, count = batch.getVertexCount(); index < count; index++) {
+    danglingFlags[index] = 1 - Math.min(outDegrees[index], 1);
+    divisors[index] = Math.max(outDegrees[index], 1);
+  }
+}
+
+private void readTotalWeights(VertexBatch batch, int superstep, DoubleProperty property) {
+  int count = batch.getVertexCount();
+  for (int index = 0; superstep == 0 && index < count; index++) {
+    Vertex vertex = batch.getVertex(index);
+    vertex.setValue(property, sumEdgeWeights(vertex));
+  }
+  batch.readValues(property, totalWeights);
+  for (int index = 0; index < count; index++) {
+    danglingFlags[index] = totalWeights[index] == 0 ? 1 : 0;
+    divisors[index] = totalWeights[index] + danglingFlags[index];
+  }
+}
+
+private void sendContributions(VertexBatch batch) {
+  if (contributions instanceof DoubleVectorChannel vectors) {
+    // A dangling vertex has no edges, or their weights turn its vector into zeros.
+    batch.sendToNeighbors(vectors, sentValues);
+  } else if (totalWeight == null) {
+    batch.sendToNeighbors((DoubleChannel) contributions, sentValues[0]);
+  } else {
     for (int index = 0, count = batch.getVertexCount(); index < count; index++) {
-      values[index] = Math.abs(ranks[index] - values[index]);
-    }
-    batch.addToAggregate(rankChange, values);
-    batch.writeValues(rank, ranks);
-  }
-
-  /** Dangling vertices are too frequent and too irregular for a branch. */
-  private void sendRanks(VertexBatch batch) {
-    int count = batch.getVertexCount();
-    batch.readOutDegrees(outDegrees);
-    for (int index = 0; index < count; index++) {
-      values[index] = ranks[index] * (1 - Math.min(outDegrees[index], 1));
-    }
-    batch.addToAggregate(danglingRank, values);
-    for (int index = 0; index < count; index++) {
-      values[index] = ranks[index] / Math.max(outDegrees[index], 1);
-    }
-    batch.sendToNeighbors(contributions, values);
-  }
-
-  private void sendWeightedRanks(VertexBatch batch, DoubleProperty property) {
-    for (int index = 0, count = batch.getVertexCount(); index < count; index++) {
-      Vertex vertex = batch.getVertex(index);
-      if (vertex.getSuperstep() == 0) {
-        vertex.setValue(property, sumEdgeWeights(vertex));
-      }
-      double divisor = vertex.getValue(property);
-      if (divisor == 0) {
-        vertex.addToAggregate(danglingRank, ranks[index]);
-      } else {
-        vertex.sendToNeighbors(contributions, ranks[index] / divisor);
+      if (totalWeights[index] != 0) {
+        batch.getVertex(index).sendToNeighbors((DoubleChannel) contributions, sentValues[0][index]);
       }
     }
   }
+}
 
-  private double getTeleportShare(SuperstepContext context) {
-    return 1.0
-        / (sources == null ? (double) context.getGraphVertexCount() : sources.getTotalWeight());
-  }
-
-  private static double sumEdgeWeights(Vertex vertex) {
+private static double sumEdgeWeights(Vertex vertex) {
     double sum = 0;
     for (int edgeIndex = 0; edgeIndex < vertex.getOutDegree(); edgeIndex++) {
       sum += vertex.getEdgeWeight(edgeIndex);
@@ -211,17 +195,15 @@ public final class PageRank implements BatchProgram {
   @Override
   public void computeMaster(Master master) {
     int superstep = master.getSuperstep();
-    double change = master.getAggregate(rankChange);
+    double change = columns.stream().mapToDouble(column -> column.getChange(master)).max().orElseThrow();
     boolean isConverged = superstep > 0 && change <= tolerance;
     if (superstep == iterationCount || (stopsAtTolerance && isConverged)) {
       master.setSummary("converged", Boolean.toString(isConverged));
       master.setSummary("iterations", Integer.toString(superstep));
       master.setSummary("l1_change", Double.toString(change));
-      master.haltJob();
+      if (!topicNames.isEmpty()) { master.setSummary("topics", topicNames); } master.haltJob();
     } else {
-      double scale = superstep == 0 && initialRanks != null ? initialRanks.computeScale(master) : 1;
-      double spreadRank = 1 - damping + damping * (scale * master.getAggregate(danglingRank));
-      master.setGlobal(teleportRank, spreadRank * getTeleportShare(master));
+      columns.forEach(column -> column.prepareIteration(master));
       // Each iteration multiplies the change by at most damping.
       double convergenceCount =
           stopsAtTolerance ? Math.log(tolerance / change) / Math.log(damping) : iterationCount;

@@ -1,5 +1,6 @@
 package org.lorvik.cli;
 
+import org.lorvik.algorithms.HarmonicCentrality;
 import static org.lorvik.cli.UsageException.checkUsage;
 
 import java.io.IOException;
@@ -32,7 +33,7 @@ final class ProgramOptions {
           "louvain", Set.of("resolution"),
           "sssp", Set.of("source", "predecessors"),
           "bfs", Set.of("source", "predecessors"),
-          "wcc", Set.of());
+          "wcc", Set.of(), "harmonic", Set.of("registers"), "scc", Set.of("sequential_size"));
 
   /** The candidates of shell completion. */
   static final class AlgorithmNames implements Iterable<String> {
@@ -46,7 +47,7 @@ final class ProgramOptions {
       arity = "0..1",
       paramLabel = "ALGORITHM",
       completionCandidates = AlgorithmNames.class,
-      description = "pagerank, sssp, cdlp (label propagation), louvain, wcc or bfs.")
+      description = "pagerank, sssp, cdlp (label propagation), louvain, wcc, scc, bfs or harmonic (centrality).")
   private @Nullable String algorithm;
 
   @Option(
@@ -75,6 +76,9 @@ final class ProgramOptions {
       paramLabel = "R",
       description = "louvain: a larger value gives smaller communities. Default: 1.")
   private @Nullable Double resolution;
+
+@Option(names = "--registers", paramLabel = "N", description = "harmonic: a power of 2 from 16 to 65536. Four times as many halve the error, and take longer. Default: " + HarmonicCentrality.DEFAULT_REGISTER_COUNT + ".")
+private @Nullable Integer registerCount;
 
   @Option(
       names = "--source",
@@ -160,6 +164,9 @@ private boolean hasPredecessors;
           "--resolution must be between 0 and 1e12, but is " + resolution);
       parameters.put("resolution", resolution.toString());
     }
+if (registerCount != null) {
+checkUsage(HarmonicCentrality.isValidRegisterCount(registerCount), "--registers must be a power of 2 between 16 and 65536, but is " + registerCount);
+parameters.put("registers", registerCount.toString()); }
     if (!sourceLists.isEmpty()) {
       parameters.put("source", String.join(",", sourceLists));
     }

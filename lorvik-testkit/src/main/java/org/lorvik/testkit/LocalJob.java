@@ -1,5 +1,8 @@
 package org.lorvik.testkit;
 
+import org.lorvik.engine.proto.GraphRequirements;
+import java.util.List;
+import org.lorvik.engine.preparation.table.SourceTopics;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -29,7 +32,8 @@ public final class LocalJob {
   private final RunSpec.Builder run = RunSpec.newBuilder();
   private final StringBuilder edgeLines = new StringBuilder();
   private final StringBuilder vertexLines = new StringBuilder();
-  private final StringBuilder sourceLines = new StringBuilder("id\tweight\n");
+  private final StringBuilder sourceLines = new StringBuilder();
+private String sourceHeader = "id\tweight\n";
   private final StringBuilder valueLines = new StringBuilder();
 
   private LocalJob(Class<? extends VertexProgram> programClass) {
@@ -72,6 +76,14 @@ public final class LocalJob {
     run.getProgramBuilder().getSourceFileBuilder().setLocation("mem:/sources.txt");
     return this;
   }
+
+/** Adds a row with a {@code topic} to the job's {@code --source-file}. Then every row needs one. */
+public LocalJob addSource(long id, double weight, String topic) {
+  sourceHeader = "id\tweight\ttopic\n";
+  addSource(id, weight);
+  sourceLines.insert(sourceLines.length() - 1, "\t" + topic);
+  return this;
+}
 
   /** Sets whether sources may be absent from the graph, like {@code --skip-missing-sources}. */
   public LocalJob setSkipMissingSources(boolean skip) {
@@ -168,15 +180,20 @@ public final class LocalJob {
     InMemoryStorage storage = new InMemoryStorage();
     storage.writeFile("mem:/edges.txt", edgeLines.toString().getBytes(UTF_8));
     storage.writeFile("mem:/vertices.txt", vertexLines.toString().getBytes(UTF_8));
-    storage.writeFile("mem:/sources.txt", sourceLines.toString().getBytes(UTF_8));
+    storage.writeFile("mem:/sources.txt", (sourceHeader + sourceLines).getBytes(UTF_8));
     storage.writeFile("mem:/values.txt", valueLines.toString().getBytes(UTF_8));
     JobSpec spec = JobSpec.newBuilder().setRun(run).setOutputLocation("mem:/output").build();
     ProgramClass programClass = ProgramClass.load(run.getProgram(), storage);
+GraphRequirements requirements = ChannelKinds.collectRequirements(programClass.createInstance().schema());
+if (requirements.getReadsSourceTopics()) {
+  List<String> topics = SourceTopics.readTopics(storage, run.getProgram(), requirements);
+  programClass = ProgramClass.load(run.getProgram().toBuilder().addAllSourceTopics(topics).build(), storage);
+  requirements = ChannelKinds.collectRequirements(programClass.createInstance().schema());
+}
     TaskContext context =
         new TaskContext(
             storage,
-            spec,
-            ChannelKinds.collectRequirements(programClass.createInstance().schema()),
+            spec, requirements,
             JobLocations.forJob("mem:/cluster", "job", spec.getOutputLocation()),
             "attempt",
             1,

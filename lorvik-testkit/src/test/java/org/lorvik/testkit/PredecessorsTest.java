@@ -63,7 +63,7 @@ class PredecessorsTest {
     assertThat(predecessors).containsAllEntriesOf(smallestRisingIds);
     distances.forEach((id, distance) -> {
       assertThat(treeIds.contains(id)).as("vertex %d is in the tree", id).isEqualTo(distance < unreached);
-      assertThat(predecessors.get(id).equals(id)).as("vertex %d is its own predecessor", id).isEqualTo(id <= 1 || distance == unreached);
+      assertThat(predecessors.get(id).equals(id)).as("vertex %d is its own predecessor", id).isEqualTo(id == 0 || id == 1 || distance == unreached);
     });
   }
 

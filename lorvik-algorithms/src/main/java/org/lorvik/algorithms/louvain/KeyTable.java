@@ -5,28 +5,28 @@ import org.lorvik.api.IntArray;
 import org.lorvik.api.LongArray;
 
 /** Numbers distinct keys in the order of their insertion, with linear probing. */
-final class KeyTable {
+public final class KeyTable {
   private static final int MIN_BUCKET_COUNT = 16;
 
   private final LongArray keys;
   // A key's number plus 1, or 0 for an empty bucket.
   private final IntArray buckets;
 
-  KeyTable(LongArray keys, IntArray buckets) {
+  public KeyTable(LongArray keys, IntArray buckets) {
     this.keys = keys;
     this.buckets = buckets;
   }
 
-  int getCount() {
+  public int getCount() {
     return keys.getLength();
   }
 
-  long getKey(int number) {
+  public long getKey(int number) {
     return keys.getLong(number);
   }
 
   /** Returns the number of {@code key}, which is added if it is absent. */
-  int internKey(long key) {
+  public int internKey(long key) {
     if (getCount() >= buckets.getLength() / 2) {
       reserveKeys(getCount() + 1);
     }
@@ -39,7 +39,7 @@ final class KeyTable {
   }
 
   /** Returns the number of {@code key}, or -1. The table must have reserved some keys. */
-  int findKey(long key) {
+  public int findKey(long key) {
     return buckets.getInt(findBucket(key)) - 1;
   }
 

@@ -74,7 +74,7 @@ public final class StateInput implements AutoCloseable {
     }
   }
 
-  void readBytes(long size, long target) {
+  public void readBytes(long size, long target) {
     close();
     copyBytes(checkSize(size), target);
     skipBytes(size);

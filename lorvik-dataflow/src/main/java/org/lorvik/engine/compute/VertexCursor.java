@@ -1,5 +1,8 @@
 package org.lorvik.engine.compute;
 
+import org.lorvik.api.ByteVectorChannel;
+import org.lorvik.api.DoubleVectorChannel;
+import org.lorvik.api.LongVectorChannel;
 import static java.lang.Double.doubleToLongBits;
 import static java.lang.Double.doubleToRawLongBits;
 
@@ -239,6 +242,21 @@ final class VertexCursor extends SuperstepValues implements Vertex {
         : reader.getReducedLong(vertex);
   }
 
+@Override
+public void readCombinedMessage(DoubleVectorChannel channel, double[] target) {
+  ((VectorReader) readers[channel.index()]).readVector(vertex, target);
+}
+
+@Override
+public void readCombinedMessage(LongVectorChannel channel, long[] target) {
+  ((VectorReader) readers[channel.index()]).readVector(vertex, target);
+}
+
+@Override
+public void readCombinedMessage(ByteVectorChannel channel, byte[] target) {
+  ((VectorReader) readers[channel.index()]).readVector(vertex, target);
+}
+
   @Override
   public DoubleMessages getMessages(DoubleChannel channel) {
     try {
@@ -300,6 +318,21 @@ final class VertexCursor extends SuperstepValues implements Vertex {
       throw failure;
     }
   }
+
+@Override
+public void sendToNeighbors(DoubleVectorChannel channel, double[] value) {
+  sendVector(channel.index(), ((VectorReader) readers[channel.index()]).convertToWords(value));
+}
+
+@Override
+public void sendToNeighbors(LongVectorChannel channel, long[] value) {
+  sendVector(channel.index(), ((VectorReader) readers[channel.index()]).convertToWords(value));
+}
+
+@Override
+public void sendToNeighbors(ByteVectorChannel channel, byte[] value) {
+  sendVector(channel.index(), ((VectorReader) readers[channel.index()]).convertToWords(value));
+}
 
   @Override
   public void sendToNeighborsEagerly(DoubleChannel channel, double value) {
@@ -406,6 +439,10 @@ final class VertexCursor extends SuperstepValues implements Vertex {
     latch.recordFailure(failure);
     NativeMemory.fillLongs(activeBits, partition.getWordCount(), 0);
   }
+
+private void sendVector(int channel, long[] words) {
+try { writers[channel].sendVector(vertex, getOutDegree(), words); } catch (Throwable failure) { recordFailure(failure); throw failure; }
+}
 
   private void sendEagerly(int channel, long bits) {
     try {

@@ -1,5 +1,6 @@
 package org.lorvik.engine.program;
 
+import org.lorvik.api.VectorWidths;
 import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.api.ChannelOptions;
@@ -16,6 +17,7 @@ import org.lorvik.engine.proto.LayoutKey;
  * @param edges the edges along which sendToNeighbors delivers, or null without a direction
  * @param property the index of the property that the channel sends or must improve, and else -1
  * @param roundedBitCount the number of low bits that are rounded to 0 in export slots
+ * @param vectorWordCount the number of int64 in a message of a vector channel, and else 0
  */
 public record ChannelSpec(
     String name,
@@ -25,11 +27,17 @@ public record ChannelSpec(
     boolean alwaysDense,
     boolean carriesBytes,
     int property,
-    int roundedBitCount) {
+    int roundedBitCount, int vectorWordCount) {
   // Arbitrary. A program that sends these bits only takes the point-to-point path.
   public static final long UNCOMBINED_ABSENT_BITS = 0xFFF7_4C6F_7276_696BL;
 
   private static final int NO_PROPERTY = -1;
+
+/** Creates the spec of a channel without vectors. */
+public ChannelSpec(String name, @Nullable Reducer reducer, @Nullable LayoutKey edges, @Nullable DoubleBinaryOperator edgeFunction,
+ boolean alwaysDense, boolean carriesBytes, int property, int roundedBitCount) {
+ this(name, reducer, edges, edgeFunction, alwaysDense, carriesBytes, property, roundedBitCount, 0);
+}
 
   static ChannelSpec forLabels(String name, Direction direction, int property) {
     ChannelOptions options = ChannelOptions.toNeighbors(direction).withMostFrequentValue();
@@ -67,6 +75,18 @@ public record ChannelSpec(
     }
     return channel;
   }
+
+/** {@code elementType} is {@code double}, {@code long} or {@code byte}. */
+static ChannelSpec forVectors(String name, ChannelOptions options, Class<?> elementType, int width) {
+  ChannelSpec element = forNumbers(name, options, elementType == double.class);
+  Combiner combiner = options.combiner();
+  if (combiner == null || options.direction() == null) {
+    throw element.createException("carries vectors, so it needs a direction and a combiner");
+  }
+  boolean isByte = elementType == byte.class;
+  return new ChannelSpec(name, isByte ? Reducer.forBytes(combiner) : element.reducer, element.edges, element.edgeFunction,
+     element.alwaysDense, false, NO_PROPERTY, element.roundedBitCount, VectorWidths.countWords(name, width, isByte ? Byte.BYTES : Long.BYTES));
+}
 
   static ChannelSpec forBytes(String name, ChannelOptions options) {
     ChannelSpec channel =

@@ -1,5 +1,13 @@
 package org.lorvik.engine.program;
 
+import org.lorvik.engine.proto.SourceTopic;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.SortedMap;
+import org.lorvik.api.VertexBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +26,7 @@ import org.lorvik.engine.proto.ProgramSpec;
 /** A program's numeric properties, and which of them tables set and the output shows. */
 public final class ProgramColumns {
   private static final int MAX_COLUMN_COUNT = 64;
+private static final Pattern OUTPUT_NAME = Pattern.compile("(?U)\\w([\\w -]*\\w)?");
 
   /** How a property's values are read and written. */
   public enum Type {
@@ -34,10 +43,11 @@ public final class ProgramColumns {
   private final List<Column> outputColumns = new ArrayList<>();
   private final List<Column> inputColumns = new ArrayList<>();
   private final FileSources fileSources = new FileSources();
+private final SortedMap<String, FileSources> topicSources = new TreeMap<>();
   private boolean readsSourceFile;
 
   ProgramColumns(ProgramSpec spec) {
-    this.spec = spec;
+    this.spec = spec; spec.getSourceTopicsList().forEach(name -> topicSources.put(name, new FileSources()));
   }
 
   /** Returns the output's columns after the id. The first property is the first of them. */
@@ -49,7 +59,7 @@ public final class ProgramColumns {
   public Map<String, List<Integer>> listTableProperties() {
     Map<String, List<Integer>> tables = new TreeMap<>();
     if (hasSourceFile()) {
-      tables.put(StoredGraph.SOURCES_NAME, List.of(fileSources.property.index()));
+      tables.put(StoredGraph.SOURCES_NAME, fileSources.properties.stream().map(LongProperty::index).toList());
     }
     if (hasVertexValues()) {
       tables.put(
@@ -77,11 +87,11 @@ public final class ProgramColumns {
     }
     addColumn(outputColumns, properties.get(property), "output");
     for (Column column : outputColumns) {
-      if (!column.name.matches("[A-Za-z_]\\w*") || column.name.equalsIgnoreCase("id")) {
+      if (!OUTPUT_NAME.matcher(column.name).matches() || column.name.equalsIgnoreCase("id")) {
         throw new IllegalArgumentException(
             "the name of output column '"
                 + column.name
-                + "' must be an ASCII identifier other than 'id'");
+                + "' must have only letters, digits, '_', and inner spaces or '-', and must not be 'id'");
       }
     }
   }
@@ -113,6 +123,11 @@ public final class ProgramColumns {
     return hasSourceFile() ? Optional.of(fileSources) : Optional.empty();
   }
 
+SortedMap<String, SourceSet> readSourceTopics() {
+  readsSourceFile = true;
+  return Collections.unmodifiableSortedMap(topicSources);
+}
+
   boolean needsSourceCount() {
     return hasSourceFile() && fileSources.size == 0;
   }
@@ -120,6 +135,11 @@ public final class ProgramColumns {
   void setSourceTotals(GraphDescriptor graph) {
     fileSources.size = graph.getSourceCount();
     fileSources.totalWeight = graph.getSourceWeightSum();
+for (SourceTopic topic : graph.getSourceTopicsList()) {
+  FileSources sources = Objects.requireNonNull(topicSources.get(topic.getName()));
+  sources.size = topic.getSourceCount();
+  sources.totalWeight = topic.getWeightSum();
+}
   }
 
   /** Refuses a table that the program does not read, and adds the property of the source file. */
@@ -137,11 +157,13 @@ public final class ProgramColumns {
               + " does not read vertex values; see Schema.addInputColumn");
     }
     if (hasSourceFile()) {
-      fileSources.property = new LongProperty(addProperty("is_source", Type.LONG));
-    }
+  Collection<FileSources> sets = topicSources.isEmpty() ? List.of(fileSources) : topicSources.values();
+  sets.forEach(set -> set.properties = List.of(new LongProperty(addProperty("is_source", Type.LONG))));
+  fileSources.properties = sets.stream().map(set -> set.properties.getFirst()).toList();
+}
   }
 
-  private boolean hasSourceFile() {
+  boolean hasSourceFile() {
     return !spec.getSourceFile().getLocation().isEmpty();
   }
 
@@ -157,16 +179,31 @@ public final class ProgramColumns {
     columns.add(column);
   }
 
-  /** Reads a {@link SourceColumn}, so no process holds the whole set. */
+  /** Reads a {@link SourceColumn} per topic, so no process holds the whole set. */
   private static final class FileSources implements SourceSet {
-    private LongProperty property = new LongProperty(-1);
+    private List<LongProperty> properties = List.of();
+private long[] words = new long[0];
     private long size;
     private double totalWeight;
 
     @Override
     public double getWeight(Vertex vertex) {
-      return SourceColumn.decodeWeight(vertex.getValue(property));
+      double weight = 0;
+for (LongProperty property : properties) { weight += SourceColumn.decodeWeight(vertex.getValue(property)); }
+return weight; }
+
+@Override
+public void readWeights(VertexBatch batch, double[] target) {
+  int count = batch.getVertexCount();
+  if (words.length == 0) { words = new long[VertexBatch.MAX_VERTEX_COUNT]; }
+  Arrays.fill(target, 0, count, 0);
+  for (LongProperty property : properties) {
+    batch.readValues(property, words);
+    for (int index = 0; index < count; index++) {
+      if (words[index] != 0) { target[index] += SourceColumn.decodeWeight(words[index]); }
     }
+  }
+}
 
     @Override
     public double getTotalWeight() {
@@ -175,7 +212,8 @@ public final class ProgramColumns {
 
     @Override
     public boolean containsVertex(Vertex vertex) {
-      return vertex.getValue(property) != 0;
+      for (LongProperty property : properties) { if (vertex.getValue(property) != 0) { return true; } }
+return false;
     }
 
     @Override

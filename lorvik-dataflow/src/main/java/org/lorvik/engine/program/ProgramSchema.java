@@ -1,5 +1,9 @@
 package org.lorvik.engine.program;
 
+import org.lorvik.api.ByteVectorChannel;
+import org.lorvik.api.DoubleVectorChannel;
+import org.lorvik.api.LongVectorChannel;
+import java.util.SortedMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
@@ -112,6 +116,22 @@ public final class ProgramSchema implements Schema {
             ChannelSpec.forLabels(
                 name, direction, Objects.checkIndex(label.index(), columns.getPropertyCount()))));
   }
+
+
+@Override
+public DoubleVectorChannel addDoubleVectorChannel(String name, int width, ChannelOptions options) {
+  return new DoubleVectorChannel(addChannel(ChannelSpec.forVectors(name, options, double.class, width)));
+}
+
+@Override
+public LongVectorChannel addLongVectorChannel(String name, int width, ChannelOptions options) {
+  return new LongVectorChannel(addChannel(ChannelSpec.forVectors(name, options, long.class, width)));
+}
+
+@Override
+public ByteVectorChannel addByteVectorChannel(String name, int width, ChannelOptions options) {
+  return new ByteVectorChannel(addChannel(ChannelSpec.forVectors(name, options, byte.class, width)));
+}
 
   @Override
   public BytesChannel addBytesChannel(String name, ChannelOptions options) {
@@ -252,6 +272,14 @@ public final class ProgramSchema implements Schema {
     checkOpen("readSourceWeights");
     requirements.setSourceWeights(true);
   }
+
+@Override
+public SortedMap<String, SourceSet> readSourceTopics() {
+  checkOpen("readSourceTopics");
+  SortedMap<String, SourceSet> topics = columns.readSourceTopics();
+  requirements.setReadsSourceTopics(columns.hasSourceFile()).clearSourceTopics().addAllSourceTopics(topics.keySet());
+  return topics;
+}
 
   @Override
   public boolean hasVertexValues() {

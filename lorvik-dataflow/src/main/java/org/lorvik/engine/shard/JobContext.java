@@ -1,5 +1,6 @@
 package org.lorvik.engine.shard;
 
+import org.lorvik.engine.proto.SourceTopic;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -71,8 +72,8 @@ final class JobContext implements AutoCloseable {
     this.clock = resources.clock();
     this.retryPolicy = resources.retryPolicy();
     this.hasJobEnded = resources.hasJobEnded();
-    this.readConcurrency =
-        GraphDescriptor.parseFrom(configuration.getGraphDescriptor()).getManifestsList().stream()
+    GraphDescriptor descriptor = GraphDescriptor.parseFrom(configuration.getGraphDescriptor());
+this.readConcurrency = descriptor.getManifestsList().stream()
             .mapToInt(manifest -> storage.getRequestConcurrency(manifest.getDataDirectory()))
             .max()
             .orElseThrow();
@@ -82,7 +83,8 @@ final class JobContext implements AutoCloseable {
         StoredGraph.open(
             storage, resources.sections(), bufferManager, configuration.getGraphDescriptor());
     this.readThreadCount = chooseReadThreadCount();
-    ProgramSpec spec = configuration.getRun().getProgram();
+    ProgramSpec spec = configuration.getRun().getProgram().toBuilder()
+ .addAllSourceTopics(descriptor.getSourceTopicsList().stream().map(SourceTopic::getName).toList()).build();
     this.programClass = resources.programLoader().loadProgram(spec, storage);
     programClass.abortOnJobEnd(hasJobEnded);
     List<ProgramClass.Instance> instances =

@@ -1,5 +1,9 @@
 package org.lorvik.testing.simulator;
 
+import org.lorvik.api.ByteVectorChannel;
+import org.lorvik.api.DoubleVectorChannel;
+import org.lorvik.api.LongVectorChannel;
+import java.util.SortedMap;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -465,6 +469,21 @@ final class NaiveModel implements Schema, Vertex, Master {
     addNeighborMessages(channel.index(), value);
   }
 
+@Override
+public void sendToNeighbors(DoubleVectorChannel channel, double[] value) {
+  for (int index = 0; index < value.length; index++) { addNeighborMessages(channel.index() + index, value[index]); }
+}
+
+@Override
+public void sendToNeighbors(LongVectorChannel channel, long[] value) {
+  for (int index = 0; index < value.length; index++) { addNeighborMessages(channel.index() + index, value[index]); }
+}
+
+@Override
+public void sendToNeighbors(ByteVectorChannel channel, byte[] value) {
+  for (int index = 0; index < value.length; index++) { addNeighborMessages(channel.index() + index, value[index]); }
+}
+
   @Override
   public void sendAlongEdge(DoubleChannel channel, int edgeIndex, double value) {
     sendMessage(channel, getOutEdges().get(edgeIndex).target(), value);
@@ -544,6 +563,46 @@ final class NaiveModel implements Schema, Vertex, Master {
   public void sendMessage(BytesChannel channel, long targetId, ByteBuffer value) {
     addMessage(channel.index(), targetId, encodeBytes(value));
   }
+
+@Override
+public DoubleVectorChannel addDoubleVectorChannel(String name, int width, ChannelOptions options) {
+  return new DoubleVectorChannel(addElementChannels(width, options));
+}
+
+@Override
+public LongVectorChannel addLongVectorChannel(String name, int width, ChannelOptions options) {
+  return new LongVectorChannel(addElementChannels(width, options));
+}
+
+@Override
+public ByteVectorChannel addByteVectorChannel(String name, int width, ChannelOptions options) {
+  return new ByteVectorChannel(addElementChannels(width, options));
+}
+
+@Override
+public void readCombinedMessage(DoubleVectorChannel channel, double[] target) {
+  for (int index = 0; index < target.length; index++) { target[index] = getCombinedMessage(new DoubleChannel(channel.index() + index)); }
+}
+
+@Override
+public void readCombinedMessage(LongVectorChannel channel, long[] target) {
+  for (int index = 0; index < target.length; index++) { target[index] = getCombinedMessage(new LongChannel(channel.index() + index)); }
+}
+
+@Override
+public void readCombinedMessage(ByteVectorChannel channel, byte[] target) {
+  for (int index = 0; index < target.length; index++) { long value = getCombinedMessage(new LongChannel(channel.index() + index));
+  target[index] = (byte) (hasMessage(channel) ? value : Math.clamp(value, Byte.MIN_VALUE, Byte.MAX_VALUE)); }
+}
+
+@Override
+public SortedMap<String, SourceSet> readSourceTopics() { return new TreeMap<>(); }
+
+/** A vector channel is one channel per element. Returns the first. */
+private int addElementChannels(int width, ChannelOptions options) {
+  channels.addAll(Collections.nCopies(width, options));
+  return channels.size() - width;
+}
 
   /** Returns the bytes as a number. A leading 1 keeps their length. */
   private static Number encodeBytes(ByteBuffer value) {

@@ -32,8 +32,13 @@ public final class TileMatrix implements AutoCloseable {
   /** Pins the tiles of {@code group} for reading, in this thread's working set. */
   public void pinGroup(int group) {
     for (int band = 0; band < tiles[group].length; band++) {
-      getTile(group, band).pinInWorkingSet();
+      pinTile(group, band);
     }
+  }
+
+  /** Pins one tile for reading, in this thread's working set. */
+  public void pinTile(int group, int band) {
+    getTile(group, band).pinInWorkingSet();
   }
 
   /** Pins the tiles of {@code band} for reading by any thread, until {@link #unpinBand}. */

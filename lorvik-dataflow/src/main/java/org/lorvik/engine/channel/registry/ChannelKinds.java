@@ -1,5 +1,6 @@
 package org.lorvik.engine.channel.registry;
 
+import org.lorvik.engine.channel.vector.VectorKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.lorvik.engine.channel.ChannelKind;
@@ -18,7 +19,7 @@ import org.lorvik.engine.proto.GraphRequirements;
 public final class ChannelKinds {
   // A kind precedes those that accept more.
   private static final List<ChannelKind> KINDS =
-      List.of(new MonotoneKind(), new HistogramKind(), new GatherKind(), new DirectKind());
+      List.of(new VectorKind(), new MonotoneKind(), new HistogramKind(), new GatherKind(), new DirectKind());
 
   private ChannelKinds() {}
 

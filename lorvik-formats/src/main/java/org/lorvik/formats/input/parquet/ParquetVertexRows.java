@@ -27,16 +27,16 @@ public final class ParquetVertexRows {
   private final VertexTable table;
   private final ColumnValues ids;
   private final List<ColumnValues> values;
-  private final long[] valueBits;
+  private final @Nullable ColumnValues topics; private final long[] valueBits;
   private long rowNumber;
 
-  /** {@code columns} are the id column and then the value columns. */
-  private ParquetVertexRows(VertexTable table, List<ColumnValues> columns, long firstRowNumber) {
+  /** {@code columns} are the id column, the value columns, and the topic column if {@code hasTopic}. */
+  private ParquetVertexRows(VertexTable table, List<ColumnValues> columns, boolean hasTopic, long firstRowNumber) {
     rowNumber = firstRowNumber;
     this.table = table;
     ids = columns.getFirst();
-    values = columns.subList(1, columns.size());
-    valueBits = table.createValueBits();
+    values = columns.subList(1, columns.size() - (hasTopic ? 1 : 0)); topics = hasTopic ? columns.getLast() : null;
+    valueBits = table.createValueBits(hasTopic);
   }
 
   /** Returns null if the file has no rows. */
@@ -55,7 +55,9 @@ public final class ParquetVertexRows {
           && names.stream().noneMatch(ColumnNames::isVertexName)) {
         reader.checkPandasIndex();
       }
-      List<Integer> indexes = selectColumns(table, file, names, stored);
+      VertexColumns selected = VertexColumns.resolve(table, file, names);
+table.startRows(file, selected.hasTopic());
+List<Integer> indexes = selectColumns(selected, file, names, stored);
       List<ColumnSchema> projection =
           indexes.stream()
               .filter(index -> index < stored.size())
@@ -80,7 +82,7 @@ public final class ParquetVertexRows {
                           file.location,
                           file.options));
             }
-            ParquetVertexRows rows = new ParquetVertexRows(table, columns, previousRowCount + 1);
+            ParquetVertexRows rows = new ParquetVertexRows(table, columns, selected.hasTopic(), previousRowCount + 1);
             try {
               rows.readBatch(batches.getRecordCount(), sink);
             } catch (InvalidValueException exception) {
@@ -102,10 +104,10 @@ public final class ParquetVertexRows {
   }
 
   private static List<Integer> selectColumns(
-      VertexTable table, InputFile file, List<String> names, List<ColumnSchema> stored) {
-    VertexColumns indexes = VertexColumns.resolve(table, file, names);
-    List<Integer> columns =
-        Stream.concat(Stream.of(indexes.id()), indexes.values().stream()).toList();
+      VertexColumns indexes, InputFile file, List<String> names, List<ColumnSchema> stored) {
+List<Integer> columns = new ArrayList<>(List.of(indexes.id()));
+columns.addAll(indexes.values());
+if (indexes.hasTopic()) { columns.add(indexes.topic()); }
     for (int index = 0; index < columns.size(); index++) {
       if (columns.get(index) >= stored.size()) {
         continue;
@@ -115,13 +117,14 @@ public final class ParquetVertexRows {
         throw file.createError(
             "several columns are named '" + column.fieldPath() + "'; rename them");
       }
+boolean isValue = index > 0 && index <= indexes.values().size();
       if (column.maxRepetitionLevel() > 0
-          || !(index == 0 ? ParquetColumn.isId(column) : ParquetColumn.isNumber(column))) {
+          || !(isValue ? ParquetColumn.isNumber(column) : ParquetColumn.isId(column))) {
         throw file.createError(
             "column '%s' must hold one %s per row, but is %s%s"
                 .formatted(
                     column.fieldPath(),
-                    index == 0 ? "id" : "number",
+                    index == 0 ? "id" : isValue ? "number" : "name",
                     "a list of ".repeat(column.maxRepetitionLevel()),
                     column));
       }
@@ -131,11 +134,15 @@ public final class ParquetVertexRows {
 
   private void readBatch(int rowCount, VertexTable.RowSink sink) throws IOException {
     ids.loadBatch();
-    values.forEach(ColumnValues::loadBatch);
+    values.forEach(ColumnValues::loadBatch); if (topics != null) { topics.loadBatch(); }
     for (int row = 0; row < rowCount; row++, rowNumber++) {
       for (int column = 0; column < values.size(); column++) {
         valueBits[column] = table.checkValue(column, readValue(column, row));
       }
+if (topics != null) {
+  if (topics.isNull(row)) { throw new InvalidValueException("the topic is null"); }
+  table.setTopic(valueBits, topics.getStringId(row).toString());
+}
       if (table.idType() == IdType.STRING) {
         sink.addRow(ids.getStringId(row), valueBits);
       } else {

@@ -1,5 +1,6 @@
 package org.lorvik.formats.input.reader;
 
+import org.lorvik.formats.input.schema.VertexTable.ValueColumn;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -28,14 +29,14 @@ import org.lorvik.storage.Storage;
  * @param idType the graph's id type
  * @param valueColumns the columns to read besides the id
  * @param requiresNonNegativeValues whether negative, infinite and NaN values are errors
+ * @param topics null to ignore a topic column
  */
 public record VertexTableInput(
-    IdType idType, List<ValueColumn> valueColumns, boolean requiresNonNegativeValues)
+    IdType idType, List<ValueColumn> valueColumns, boolean requiresNonNegativeValues, @Nullable Topics topics)
     implements VertexTable {
   private static final Map<String, String> OWN_OPTION_PATTERNS =
       Map.of(
-          "id_column",
-          ".+",
+          "id_column", ".+", "topic_column", ".+",
           "value_columns",
           "[^,]+(,[^,]+)*",
           "format",
@@ -55,6 +56,9 @@ public record VertexTableInput(
           "quotes",
           "skip_lines",
           "trim");
+
+public VertexTableInput(IdType idType, List<ValueColumn> valueColumns, boolean requiresNonNegativeValues) {
+ this(idType, valueColumns, requiresNonNegativeValues, null); }
 
   /** Returns splits of about {@code targetBytes}. docs/vertex-values.md lists the options. */
   public List<InputSplit> planSplits(

@@ -1,5 +1,8 @@
 package org.lorvik.formats.input.schema;
 
+import org.lorvik.formats.input.file.InputFile;
+import java.util.stream.LongStream;
+import java.util.Objects;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +17,18 @@ public interface VertexTable {
   List<ValueColumn> valueColumns();
 
   boolean requiresNonNegativeValues();
+
+/** Returns null if the job ignores a topic column. */
+@Nullable Topics topics();
+
+/** Numbers the values of a table's topic column. */
+interface Topics {
+  /** Called before the rows of {@code file}, or of a part of it. */
+  void startFile(InputFile file, boolean hasColumn);
+
+  /** Throws {@link InvalidValueException} if the table cannot have this topic. */
+  int getNumber(String name);
+}
 
   /**
    * A column of doubles or of signed 64-bit integers.
@@ -31,7 +46,7 @@ public interface VertexTable {
     }
   }
 
-  /** Receives the rows. {@code valueBits} is reused, and has one element per value column. */
+  /** Receives the rows. {@code valueBits} is reused, and has one element per value column, and then the number of a topic. */
   interface RowSink {
     /** Adds a row with an integer id, from which 2^63 is subtracted if it is unsigned. */
     void addRow(long id, long[] valueBits) throws IOException;
@@ -47,13 +62,20 @@ public interface VertexTable {
   }
 
   /** Returns the buffer for a row's values, which holds the default of an optional column. */
-  default long[] createValueBits() {
-    return valueColumns().stream()
-        .mapToLong(
-            column ->
-                column.defaultValue == null ? 0 : Double.doubleToLongBits(column.defaultValue))
-        .toArray();
-  }
+  default long[] createValueBits(boolean hasTopic) {
+  LongStream values = valueColumns().stream().mapToLong(column -> column.defaultValue == null ? 0 : Double.doubleToLongBits(column.defaultValue));
+  return LongStream.concat(values, hasTopic ? LongStream.of(0) : LongStream.empty()).toArray();
+}
+
+default void startRows(InputFile file, boolean hasTopic) {
+  Topics topics = topics();
+  if (topics != null) { topics.startFile(file, hasTopic); }
+}
+
+/** Sets the last of {@code valueBits} to the topic's number. */
+default void setTopic(long[] valueBits, String name) {
+  valueBits[valueBits.length - 1] = Objects.requireNonNull(topics()).getNumber(name);
+}
 
   default long convertId(long bits) {
     return idType() == IdType.UNSIGNED ? bits ^ Long.MIN_VALUE : bits;

@@ -27,7 +27,7 @@ public final class TextVertexRows {
   private static final String SEPARATOR_ADVICE =
       "; set the option decimal_separator, and remove any thousands separators";
 
-  private final VertexTable table;
+  private final VertexTable table; private final InputFile file;
   private final VertexColumns columns;
   private final LineBuffer lines;
   private final FieldScanner fields;
@@ -43,7 +43,7 @@ public final class TextVertexRows {
 
   private TextVertexRows(VertexTable table, InputFile file, TextLayout layout, LineBuffer lines) {
     InputOptions options = file.options;
-    this.table = table;
+    this.table = table; this.file = file;
     this.lines = lines;
     columns = VertexColumns.resolve(table, file, layout.header);
     fields = new FieldScanner(lines, layout, options);
@@ -52,7 +52,7 @@ public final class TextVertexRows {
     ids = new TextIds(options, layout, lines, numbers, columns.id());
     fieldStarts = new int[columns.getMaxIndex() + 1];
     fieldEnds = new int[fieldStarts.length];
-    valueBits = table.createValueBits();
+    valueBits = table.createValueBits(columns.hasTopic());
     maxFieldCount = layout.maxFieldCount;
   }
 
@@ -90,6 +90,7 @@ public final class TextVertexRows {
           delimiterCheck.checkLine(lines.getLineText());
         }
         if (findFields()) {
+if (!hasRows) { table.startRows(file, columns.hasTopic()); }
           readRow(sink);
           hasRows = true;
         }
@@ -144,7 +145,7 @@ public final class TextVertexRows {
       layout.maxFieldCount =
           file.options.hasValue(values.isEmpty() ? "id_column" : "value_columns")
               ? Integer.MAX_VALUE
-              : 1 + values.size();
+              : Math.max(layout.minFieldCount, 1 + values.size());
     }
     TableDetector.checkSingleColumn(file, layout, describeColumnOptions(table));
     layout.idStyles = IdStyle.detectStyles(file.options, sample, layout);
@@ -196,6 +197,11 @@ public final class TextVertexRows {
           table.checkValue(
               column, parseValue(table.valueColumns().get(column), columns.values().get(column)));
     }
+if (columns.hasTopic()) {
+  int topic = columns.topic();
+  checkNotEmpty(topic);
+  table.setTopic(valueBits, new String(lines.bytes, fieldStarts[topic], fieldEnds[topic] - fieldStarts[topic], StandardCharsets.UTF_8));
+}
     if (table.idType() == IdType.STRING) {
       ids.setString(stringId, fieldStarts[id], fieldEnds[id]);
       sink.addRow(stringId, valueBits);

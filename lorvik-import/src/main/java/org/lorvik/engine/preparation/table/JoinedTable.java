@@ -1,5 +1,8 @@
 package org.lorvik.engine.preparation.table;
 
+import org.lorvik.engine.proto.GraphRequirements;
+import org.lorvik.formats.input.IdType;
+import org.lorvik.engine.proto.PreparationResult;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Comparator;
@@ -64,14 +67,33 @@ public record JoinedTable(TaskContext context, boolean isSourceFile) {
     return isSourceFile && context.requirements().getSourceWeights();
   }
 
+  /** Returns whether the join sums the sources' weights, by topic if there are topics. */
+  boolean hasSourceTotals() {
+    return hasSourceWeights() || !getTopics().isEmpty();
+  }
+
+/** Returns no topics for the vertex values, and for a source file without that column. */
+List<String> getTopics() {
+  return isSourceFile ? context.requirements().getSourceTopicsList() : List.of();
+}
+
+/** Records the topics by which the stages number the columns. */
+GraphDescriptor addTopics(GraphDescriptor descriptor) {
+  GraphDescriptor.Builder builder = descriptor.toBuilder();
+  getTopics().forEach(name -> builder.addSourceTopicsBuilder().setName(name));
+  return builder.build();
+}
+
+static VertexTableInput createSourceInput(IdType idType, GraphRequirements requirements, VertexTable.@Nullable Topics topics) {
+  return new VertexTableInput(idType,
+     requirements.getSourceWeights() ? List.of(VertexTable.ValueColumn.createOptional("weight", 1)) : List.of(),
+     /* requiresNonNegativeValues= */ true, topics);
+}
+
   VertexTableInput createInput(StoredGraph graph) {
     if (isSourceFile) {
-      return new VertexTableInput(
-          graph.getIdType(),
-          hasSourceWeights()
-              ? List.of(VertexTable.ValueColumn.createOptional("weight", 1))
-              : List.of(),
-          /* requiresNonNegativeValues= */ true);
+      return createSourceInput(graph.getIdType(), context.requirements(),
+ context.requirements().getReadsSourceTopics() ? SourceTopics.createNumbering(getTopics()) : null);
     }
     return new VertexTableInput(
         graph.getIdType(),
@@ -84,7 +106,7 @@ public record JoinedTable(TaskContext context, boolean isSourceFile) {
   /** Returns each stored column's value for a vertex without a row. */
   long[] getDefaultBits() {
     return isSourceFile
-        ? new long[1]
+        ? new long[Math.max(1, getTopics().size())]
         : context.requirements().getInputColumnsList().stream()
             .mapToLong(InputColumn::getDefaultBits)
             .toArray();
@@ -92,11 +114,15 @@ public record JoinedTable(TaskContext context, boolean isSourceFile) {
 
   /**
    * Adds a record (key, value, unit weight + column) per value, so that those of a single column
-   * are stored without weights. A source's row without a weight becomes the value 1.
+   * are stored without weights. A source's row without a weight becomes the value 1, and its topic is its column.
    */
-  static void addRecords(RecordSink sink, long key, long[] valueBits) throws IOException {
-    sink.addRecord(key, valueBits.length == 0 ? 1 : valueBits[0], RecordSink.UNIT_WEIGHT);
-    for (int column = 1; column < valueBits.length; column++) {
+  void addRecords(RecordSink sink, long key, long[] valueBits) throws IOException {
+    if (isSourceFile) {
+      long topic = getTopics().isEmpty() ? 0 : valueBits[valueBits.length - 1];
+      sink.addRecord(key, hasSourceWeights() ? valueBits[0] : hasSourceTotals() ? Double.doubleToLongBits(1) : 1, RecordSink.UNIT_WEIGHT + topic);
+      return;
+    }
+    for (int column = 0; column < valueBits.length; column++) {
       sink.addRecord(key, valueBits[column], RecordSink.UNIT_WEIGHT + column);
     }
   }
@@ -158,17 +184,33 @@ public record JoinedTable(TaskContext context, boolean isSourceFile) {
         : id.substring(0, id.offsetByCodePoints(0, MAX_EXAMPLE_LENGTH)) + "...";
   }
 
-  /** Adds the total of the tasks' {@code sums} to {@code descriptor}, or fails the job. */
-  void recordWeightSum(GraphDescriptor.Builder descriptor, List<String> sums) {
-    double total =
-        sums.stream().map(BigDecimal::new).reduce(BigDecimal.ZERO, BigDecimal::add).doubleValue();
-    if (total < MIN_WEIGHT_SUM || total > MAX_WEIGHT_SUM) {
-      throw new JobFailedException(
-          "the weights of the graph's vertices in the source file %s must sum to between %s and %s, but sum to %s"
-              .formatted(getSpec().getLocation(), MIN_WEIGHT_SUM, MAX_WEIGHT_SUM, total));
+  /** Adds the totals of the tasks' sources to {@code descriptor}, or fails the job. */
+void recordSourceTotals(GraphDescriptor.Builder descriptor, PreparationResult results) {
+  int columnCount = getDefaultBits().length;
+  double totalWeight = 0;
+  for (int column = 0; column < columnCount; column++) {
+    BigDecimal sum = BigDecimal.ZERO;
+    long count = 0;
+    for (int index = column; index < results.getSourceWeightSumsCount(); index += columnCount) {
+      sum = sum.add(new BigDecimal(results.getSourceWeightSums(index)));
+      count += getTopics().isEmpty() ? 0 : results.getTopicSourceCounts(index);
     }
-    descriptor.setSourceWeightSum(total);
+    String sources = getTopics().isEmpty() ? "the source file " : "the topic '" + getTopics().get(column) + "' of ";
+    if (!getTopics().isEmpty()) {
+      if (count == 0) {
+        throw new JobFailedException("none of the ids in " + sources + getSpec().getLocation() + " is in the graph");
+      }
+      descriptor.getSourceTopicsBuilder(column).setSourceCount(count).setWeightSum(sum.doubleValue());
+    }
+    if (sum.doubleValue() < MIN_WEIGHT_SUM || sum.doubleValue() > MAX_WEIGHT_SUM) {
+      throw new JobFailedException(
+          "the weights of the graph's vertices in %s must sum to between %s and %s, but sum to %s"
+              .formatted(sources + getSpec().getLocation(), MIN_WEIGHT_SUM, MAX_WEIGHT_SUM, sum.doubleValue()));
+    }
+    totalWeight += sum.doubleValue();
   }
+  descriptor.setSourceWeightSum(totalWeight);
+}
 
   /** Adds the counts to {@code descriptor}, or fails the job if it cannot run with them. */
   void recordCounts(

@@ -25,7 +25,7 @@ import org.lorvik.formats.input.summary.InputReadings;
 
 /** Parses a {@link JoinedTable}, and sorts its rows by id. */
 public final class TableInputStage implements PreparationStage {
-  private static final long SPLIT_BYTES = 64 << 20;
+  static final long SPLIT_BYTES = 64 << 20;
   private static final int ESTIMATED_BYTES_PER_ROW = 12;
 
   public static NextStep planStage(JoinedTable table, StoredGraph graph, GraphDescriptor descriptor)
@@ -52,7 +52,7 @@ public final class TableInputStage implements PreparationStage {
         PreparationState.newBuilder()
             .setPhase(PreparationPhase.READ_TABLE)
             .setEdgeCount(recordCount)
-            .setGraph(descriptor)
+            .setGraph(table.addTopics(descriptor))
             .setManifest(GraphManifest.newBuilder().setName(table.getName()))
             .setDestination(
                 Manifests.createPrivateReference(

@@ -1,5 +1,6 @@
 package org.lorvik.engine.preparation.table;
 
+import java.util.Arrays;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -59,9 +60,10 @@ public final class TableJoinStage implements PreparationStage {
         result = TableWriteStage.writeColumns(task, graph, join::readRange);
       }
       missingSources.scanRecords((id, column, _) -> join.countUnmatchedRow(id, column));
-      return result
-          .addMatchedVertexCounts(join.matchedCount)
-          .addSourceWeightSums(join.weightSum.toString())
+for (int column = 0; column < join.weightSums.length; column++) {
+  result.addSourceWeightSums(join.weightSums[column].toString()).addTopicSourceCounts(join.sourceCounts[column]);
+}
+return result.addMatchedVertexCounts(join.matchedCount)
           .addUnmatchedRows(join.unmatched.describeRows(graph::formatIntegerId))
           .addUnmatchedRows(
               join.outOfRange.describeRows(
@@ -88,8 +90,8 @@ public final class TableJoinStage implements PreparationStage {
             ? state.getUnmatchedRows()
             : JoinedTable.mergeUnmatchedRows(
                 results.getUnmatchedRowsList(), Comparator.comparing(BigInteger::new)));
-    if (table.hasSourceWeights()) {
-      table.recordWeightSum(state.getGraphBuilder(), results.getSourceWeightSumsList());
+    if (table.hasSourceTotals()) {
+      table.recordSourceTotals(state.getGraphBuilder(), results);
     }
     return graph.getIdMap().isClustered()
         ? new NextStep.RunStage(state)
@@ -111,7 +113,9 @@ public final class TableJoinStage implements PreparationStage {
     private final JoinedTable.UnmatchedIds<Long> unmatched;
     private final JoinedTable.UnmatchedIds<Long> outOfRange;
     private long matchedCount;
-    private BigDecimal weightSum = BigDecimal.ZERO;
+    // By topic.
+private final BigDecimal[] weightSums;
+private final long[] sourceCounts;
 
     RangeJoin(
         JoinedTable table, StoredGraph graph, ShuffleReader rows, RecordSorter missingSources) {
@@ -119,6 +123,9 @@ public final class TableJoinStage implements PreparationStage {
       this.table = table;
       this.graph = graph;
       this.rows = rows;
+sourceCounts = new long[Math.max(1, table.getTopics().size())];
+weightSums = new BigDecimal[sourceCounts.length];
+Arrays.fill(weightSums, BigDecimal.ZERO);
       unmatched = new JoinedTable.UnmatchedIds<>(table, Long::compare);
       outOfRange = new JoinedTable.UnmatchedIds<>(table, Long::compare);
     }
@@ -128,7 +135,8 @@ public final class TableJoinStage implements PreparationStage {
       try (IdMap.Range ids = graph.getIdMap().loadRange(range);
           NativeBuffer weights =
               NativeBuffer.allocate(
-                  table.hasSourceWeights() ? (long) ids.getIdCount() * Long.BYTES : 0)) {
+                  table.hasSourceTotals() ? (long) ids.getIdCount() * sourceCounts.length * Long.BYTES : 0)) {
+weights.getSegment().fill((byte) 0);
         BitSet matched = new BitSet(ids.getIdCount());
         rows.readRecords(
             range,
@@ -139,10 +147,10 @@ public final class TableJoinStage implements PreparationStage {
               }
               int position = ids.findPosition(id);
               long word =
-                  position >= 0 && table.hasSourceWeights()
-                      ? addWeight(id, bits, weights, position, matched.get(position))
+                  position >= 0 && table.hasSourceTotals()
+                      ? addWeight(id, bits, weights, position, JoinedTable.getColumn(weightBits))
                       : bits;
-              if (JoinedTable.getColumn(weightBits) == 0) {
+              if (table.isSourceFile() || JoinedTable.getColumn(weightBits) == 0) {
                 countRow(id, position, matched);
               }
               if (position >= 0) {
@@ -155,14 +163,17 @@ public final class TableJoinStage implements PreparationStage {
 
     /** Adds a source's weight to the sum once, and returns its word of the {@link SourceColumn}. */
     private long addWeight(
-        long id, long bits, NativeBuffer weights, int position, boolean isRepeated)
+        long id, long bits, NativeBuffer weights, int position, int topic)
         throws IOException {
       double weight = Double.longBitsToDouble(bits);
       long word = SourceColumn.encodeWeight(weight);
-      if (!isRepeated) {
-        NativeMemory.setLong(weights.getAddress(), position, word);
-        weightSum = weightSum.add(new BigDecimal(weight));
-      } else if (NativeMemory.getLong(weights.getAddress(), position) != word) {
+      long index = (long) position * sourceCounts.length + topic;
+long previousWord = NativeMemory.getLong(weights.getAddress(), index);
+if (previousWord == 0) {
+  NativeMemory.setLong(weights.getAddress(), index, word);
+  weightSums[topic] = weightSums[topic].add(new BigDecimal(weight));
+  sourceCounts[topic]++;
+} else if (previousWord != word) {
         throw new JobFailedException(
             "the source file %s has different weights for the id '%s'; keep one row per source"
                 .formatted(table.getSpec().getLocation(), formatId(id)));

@@ -57,14 +57,15 @@ public final class TableMatchStage implements PreparationStage {
   public PreparationResult runTask(PreparationTask task) throws IOException {
     int range = task.getTaskIndex();
     StoredGraph graph = task.openGraph();
-    long[] valueBits = new long[JoinedTable.forTask(task).createInput(graph).valueColumns().size()];
+    JoinedTable table = JoinedTable.forTask(task);
+long[] valueBits = table.createInput(graph).createValueBits(!table.getTopics().isEmpty());
     DictionaryScan scan =
         new DictionaryScan(
             Objects.requireNonNull(graph.getDictionary()),
             task.getState().getFirstRangeIndexes(range),
             task.getState().getFirstRangeIndexes(range + 1));
     var unmatched =
-        new JoinedTable.UnmatchedIds<>(JoinedTable.forTask(task), StringCursor.STRING_ORDER);
+        new JoinedTable.UnmatchedIds<>(table, StringCursor.STRING_ORDER);
     List<StringFile> files =
         task.getState().getTableRunsList().stream()
             .filter(run -> run.getFirstRange() <= range && range <= run.getLastRange())
@@ -78,7 +79,7 @@ public final class TableMatchStage implements PreparationStage {
                 int idLength = TableRowSink.decodeRow(row, valueBits);
                 long id = scan.findId(row.getBytes(), idLength);
                 if (id >= 0) {
-                  JoinedTable.addRecords(records, id, valueBits);
+                  table.addRecords(records, id, valueBits);
                 } else {
                   unmatched.addRow(ByteString.copyFrom(row.getBytes(), 0, idLength));
                 }

@@ -27,7 +27,7 @@ final class TableRowSink implements VertexTable.RowSink, AutoCloseable {
   private static final int VALUE_BYTES = 10;
   private static final int ROW_NUMBER_BYTES = 5;
 
-  private final PreparationTask task;
+  private final PreparationTask task; private final JoinedTable table;
   private final PreparationResult.Builder result = PreparationResult.newBuilder();
   // Only one of these two receives rows and allocates memory.
   private final RecordSorter records;
@@ -39,7 +39,7 @@ final class TableRowSink implements VertexTable.RowSink, AutoCloseable {
   private int lastRange;
 
   TableRowSink(PreparationTask task) {
-    this.task = task;
+    this.task = task; table = JoinedTable.forTask(task);
     records = RecordSorter.createForShuffle(task, 12);
     strings = new StringTable(task.getMemoryBytes(12));
     firstStrings =
@@ -64,7 +64,7 @@ final class TableRowSink implements VertexTable.RowSink, AutoCloseable {
 
   @Override
   public void addRow(long id, long[] valueBits) throws IOException {
-    JoinedTable.addRecords(records, id, valueBits);
+    table.addRecords(records, id, valueBits);
   }
 
   @Override

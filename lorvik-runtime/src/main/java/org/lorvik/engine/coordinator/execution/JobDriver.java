@@ -1,5 +1,9 @@
 package org.lorvik.engine.coordinator.execution;
 
+import org.lorvik.engine.proto.PreparedGraph;
+import org.lorvik.engine.proto.ProgramSpec;
+import org.lorvik.engine.preparation.table.SourceTopics;
+import org.lorvik.engine.proto.Stage;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -92,7 +96,7 @@ public final class JobDriver {
       job.proposeState(JobState.LOADING, "");
     }
     if (job.getSpec().hasRun()) {
-      loadProgram();
+      loadProgram(job.getRun().getProgram(), /* hasTopics= */ false);
     } else {
       startStages(GraphRequirements.getDefaultInstance());
     }
@@ -388,17 +392,36 @@ public final class JobDriver {
             job, context, membership, failures, messages, memory, hostSpeeds, requirements);
   }
 
-  private void loadProgram() {
+  /** The source file's topics determine the program's declarations, so it is loaded again with them. */
+private void loadTopics(GraphRequirements requirements) {
+  ProgramSpec program = job.getRun().getProgram();
+  Stage stage = job.getReplicated().getStage();
+  PreparedGraph graph = job.getGraph();
+  failures.runLeaderWork(
+      () -> SourceTopics.findTopics(context.getStorage(), program, requirements, stage, graph),
+      topics -> {
+        if (machine.getState() instanceof Initializing) {
+          Objects.requireNonNull(master).close();
+          loadProgram(program.toBuilder().addAllSourceTopics(topics).build(), /* hasTopics= */ true);
+        }
+      },
+      "cannot read the source file: ");
+}
+
+private void loadProgram(ProgramSpec program, boolean hasTopics) {
     JobMaster newMaster =
         context
             .getConfig()
             .masterFactory()
-            .createMaster(job.getRun().getProgram(), context.getStorage());
+            .createMaster(program, context.getStorage());
     master = newMaster;
     failures.runLeaderWork(
         newMaster::loadProgram,
         requirements -> {
-          if (machine.getState() instanceof Initializing) {
+if (!(machine.getState() instanceof Initializing)) { return; }
+if (requirements.getReadsSourceTopics() && !hasTopics) {
+  loadTopics(requirements);
+} else {
             startStages(requirements);
             epochs =
                 new EpochDriver(

@@ -1,0 +1,4 @@
+package org.lorvik.api;
+
+/** A handle from {@link Schema#addDoubleVectorChannel}. */
+public record DoubleVectorChannel(int index) implements Channel {}
