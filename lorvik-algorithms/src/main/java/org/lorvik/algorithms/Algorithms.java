@@ -10,12 +10,22 @@ import org.lorvik.api.VertexProgram;
 public final class Algorithms {
   private static final Map<String, Class<? extends VertexProgram>> PROGRAM_CLASSES =
       Map.of(
-          "pagerank", PageRank.class,
-          "sssp", ShortestPaths.class,
-          "cdlp", LabelPropagation.class,
-          "louvain", Louvain.class,
-          "wcc", ConnectedComponents.class,
-          "bfs", BreadthFirstSearch.class, "harmonic", HarmonicCentrality.class, "scc", StrongComponents.class);
+          "pagerank",
+          PageRank.class,
+          "sssp",
+          ShortestPaths.class,
+          "cdlp",
+          LabelPropagation.class,
+          "louvain",
+          Louvain.class,
+          "wcc",
+          ConnectedComponents.class,
+          "bfs",
+          BreadthFirstSearch.class,
+          "harmonic",
+          HarmonicCentrality.class,
+          "scc",
+          StrongComponents.class);
 
   private Algorithms() {}
 

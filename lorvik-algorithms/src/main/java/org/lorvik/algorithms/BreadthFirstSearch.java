@@ -25,7 +25,10 @@ public final class BreadthFirstSearch implements VertexProgram {
   private final SourceSet sources;
   private final SearchSchedule schedule;
 
-  /** Reads {@code source}, which is one id or several separated by commas, or a source file, and {@code predecessors}. */
+  /**
+   * Reads {@code source}, which is one id or several separated by commas, or a source file, and
+   * {@code predecessors}.
+   */
   public BreadthFirstSearch(Schema schema, Parameters parameters) {
     sources = SourceSet.requireSources(schema, parameters);
     depth = schema.addLongProperty("depth");
@@ -48,7 +51,9 @@ public final class BreadthFirstSearch implements VertexProgram {
 
   @Override
   public void computeVertex(Vertex vertex) {
-if (schedule.computeAfterSearch(vertex)) { return; }
+    if (schedule.computeAfterSearch(vertex)) {
+      return;
+    }
     long candidate = vertex.getCombinedMessage(candidates);
     if (schedule.isDeep(vertex)) {
       computeDeepVertex(vertex, candidate);
@@ -56,7 +61,10 @@ if (schedule.computeAfterSearch(vertex)) { return; }
     }
     if (vertex.getSuperstep() == 0) {
       vertex.setValue(depth, Long.MAX_VALUE);
-      if (sources.containsVertex(vertex)) { candidate = 0; schedule.addSource(vertex); }
+      if (sources.containsVertex(vertex)) {
+        candidate = 0;
+        schedule.addSource(vertex);
+      }
     }
     if (candidate < vertex.getValue(depth)) {
       vertex.setValue(depth, candidate);
@@ -68,7 +76,9 @@ if (schedule.computeAfterSearch(vertex)) { return; }
 
   @Override
   public void computeMaster(Master master) {
-if (schedule.computeAfterSearch(master)) { return; }
+    if (schedule.computeAfterSearch(master)) {
+      return;
+    }
     DistanceLimit limit = schedule.getLimit();
     if (schedule.isDeep(master)) {
       limit.adaptWindow(master, /* isDeep= */ true);

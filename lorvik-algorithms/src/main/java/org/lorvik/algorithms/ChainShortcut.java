@@ -21,11 +21,11 @@ final class ChainShortcut {
   /** A program's view of its property and its monotone channel. */
   interface Distances {
     /** Returns infinity for an unreached vertex. */
-double getDistance(GraphPartition partition, int position);
+    double getDistance(GraphPartition partition, int position);
 
-default boolean isReached(GraphPartition partition, int position) {
-  return getDistance(partition, position) < Double.POSITIVE_INFINITY;
-}
+    default boolean isReached(GraphPartition partition, int position) {
+      return getDistance(partition, position) < Double.POSITIVE_INFINITY;
+    }
 
     double getLength(PartitionEdges edges, int edge);
 

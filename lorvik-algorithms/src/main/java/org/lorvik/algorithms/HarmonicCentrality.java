@@ -15,12 +15,14 @@ import org.lorvik.api.Parameters;
 import org.lorvik.api.Schema;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexProgram;
+
 /**
  * Estimates the sum of 1 / d(u, v) over all other u, by HyperBall (Boldi and Vigna, 2013). After t
  * hops, a vertex's HyperLogLog counter holds the vertices within the distance t.
  *
- * <p>A vertex sets one register. So each <i>pass</i> can handle one slice of the registers, and count
- * the vertices that fall in it, and memory does not grow with their number. See journal/hyperball.md.
+ * <p>A vertex sets one register. So each <i>pass</i> can handle one slice of the registers, and
+ * count the vertices that fall in it, and memory does not grow with their number. See
+ * journal/hyperball.md.
  */
 public final class HarmonicCentrality implements VertexProgram {
   public static final int DEFAULT_REGISTER_COUNT = 256;
@@ -45,15 +47,22 @@ public final class HarmonicCentrality implements VertexProgram {
   /** Reads {@code registers}. */
   public HarmonicCentrality(Schema schema, Parameters parameters) {
     long count = parameters.getLong("registers", DEFAULT_REGISTER_COUNT);
-    ParameterChecks.checkParameter(isValidRegisterCount(count),
-        "registers", "a power of 2 between " + MIN_REGISTER_COUNT + " and " + MAX_REGISTER_COUNT, count);
+    ParameterChecks.checkParameter(
+        isValidRegisterCount(count),
+        "registers",
+        "a power of 2 between " + MIN_REGISTER_COUNT + " and " + MAX_REGISTER_COUNT,
+        count);
     registerCount = (int) count;
     int sliceLength = Math.min(registerCount, MAX_SLICE_LENGTH);
     centrality = schema.addDoubleProperty("centrality");
     ballSize = schema.addDoubleProperty("ball_size");
     hash = schema.addLongProperty("hash");
     counter = schema.addByteVectorProperty("counter", sliceLength);
-    counters = schema.addByteVectorChannel("counters", sliceLength, ChannelOptions.toNeighbors(Direction.OUT).withCombiner(Combiner.MAX));
+    counters =
+        schema.addByteVectorChannel(
+            "counters",
+            sliceLength,
+            ChannelOptions.toNeighbors(Direction.OUT).withCombiner(Combiner.MAX));
     senderCount = schema.addLongAggregator("sender_count", Combiner.SUM);
     pass = schema.addLongGlobal("pass");
     distance = schema.addLongGlobal("distance");
@@ -62,8 +71,9 @@ public final class HarmonicCentrality implements VertexProgram {
     received = new byte[sliceLength];
   }
 
-public static boolean isValidRegisterCount(long count) {
-return count >= MIN_REGISTER_COUNT && count <= MAX_REGISTER_COUNT && Long.bitCount(count) == 1; }
+  public static boolean isValidRegisterCount(long count) {
+    return count >= MIN_REGISTER_COUNT && count <= MAX_REGISTER_COUNT && Long.bitCount(count) == 1;
+  }
 
   @Override
   public void computeVertex(Vertex vertex) {
@@ -74,7 +84,9 @@ return count >= MIN_REGISTER_COUNT && count <= MAX_REGISTER_COUNT && Long.bitCou
     }
     double size = estimator.estimateCount(registers);
     if (hopCount > 0) {
-      vertex.setValue(centrality, vertex.getValue(centrality) + (size - vertex.getValue(ballSize)) / (double) hopCount);
+      vertex.setValue(
+          centrality,
+          vertex.getValue(centrality) + (size - vertex.getValue(ballSize)) / (double) hopCount);
     }
     vertex.setValue(ballSize, size);
     vertex.setValue(counter, registers);
@@ -93,7 +105,10 @@ return count >= MIN_REGISTER_COUNT && count <= MAX_REGISTER_COUNT && Long.bitCou
     }
   }
 
-  /** Empties the counter. Returns true, with new {@link #registers}, if the vertex is in the pass's slice. */
+  /**
+   * Empties the counter. Returns true, with new {@link #registers}, if the vertex is in the pass's
+   * slice.
+   */
   private boolean startPass(Vertex vertex) {
     if (vertex.getSuperstep() == 0) {
       vertex.setValue(hash, vertex.getRandom().nextLong());

@@ -1,8 +1,9 @@
 package org.lorvik.algorithms;
 
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
 /**
  * Counters of at most 64 registers, one byte each. The estimator is that of Ertl (2017), which
  * needs no switch between small and large counts.
@@ -12,7 +13,8 @@ final class HyperLogLog {
   private static final int MAX_RANK = 48;
   private static final int ZERO_COUNT_SHIFT = 56;
   private static final long SIGN_BITS = 0x8080_8080_8080_8080L;
-  private static final VarHandle WORD_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle WORD_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   // By register value: 2^-value in fixed point, or a count of 1 in the top byte for the value 0.
   private static final long[] TERMS = new long[1 << Byte.SIZE];
@@ -44,7 +46,9 @@ final class HyperLogLog {
     return (byte) Math.min(MAX_RANK, Long.numberOfLeadingZeros(hash) + 1);
   }
 
-  /** Raises {@code target} to {@code source}, 8 registers at a time, and returns whether it changed. */
+  /**
+   * Raises {@code target} to {@code source}, 8 registers at a time, and returns whether it changed.
+   */
   static boolean mergeRegisters(byte[] target, byte[] source) {
     long changedBits = 0;
     for (int offset = 0; offset < target.length; offset += Long.BYTES) {

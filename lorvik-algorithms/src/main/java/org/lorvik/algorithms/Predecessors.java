@@ -17,6 +17,7 @@ import org.lorvik.api.PartitionEdges;
 import org.lorvik.api.Schema;
 import org.lorvik.api.SuperstepContext;
 import org.lorvik.api.Vertex;
+
 /**
  * Finds a shortest-path tree once the distances are final. An edge is <i>tight</i> if its source's
  * distance plus its length equals its target's distance, and <i>flat</i> if that sum equals its
@@ -181,7 +182,8 @@ final class Predecessors {
       for (int index = 0; index < messages.getCount(); index += OFFER_LENGTH) {
         int target = (int) messages.getLong(index);
         int position = target < 0 ? ~target : target;
-        if (distances.getDistance(partition, position) == Double.longBitsToDouble(messages.getLong(index + 1))) {
+        if (distances.getDistance(partition, position)
+            == Double.longBitsToDouble(messages.getLong(index + 1))) {
           linkVertex(position, messages.getLong(index + 2), target < 0);
         }
       }
@@ -213,7 +215,9 @@ final class Predecessors {
     private void offerEdges(PartitionEdges edges, int position, boolean isFlat) {
       double distance = distances.getDistance(partition, position);
       long id = partition.getVertexId(position);
-      for (int edge = edges.getFirstEdge(position), end = edges.getFirstEdge(position + 1); edge < end; edge++) {
+      for (int edge = edges.getFirstEdge(position), end = edges.getFirstEdge(position + 1);
+          edge < end;
+          edge++) {
         double sum = distance + distances.getLength(edges, edge);
         if ((sum == distance) != isFlat) {
           flatCount += isFlat ? 0 : 1;
@@ -243,7 +247,10 @@ final class Predecessors {
       offerCount++;
     }
 
-    /** Takes a tight edge from {@code id}. A sum that overflows equals an unreached vertex's distance. */
+    /**
+     * Takes a tight edge from {@code id}. A sum that overflows equals an unreached vertex's
+     * distance.
+     */
     private void linkVertex(int position, long id, boolean isFlat) {
       if (isLinked.getInt(position) != 0) {
         if (!isFlat && id < ids.getLong(position)) {

@@ -1,16 +1,17 @@
 package org.lorvik.algorithms;
 
+import org.jspecify.annotations.Nullable;
 import org.lorvik.api.Combiner;
 import org.lorvik.api.DoubleAggregator;
 import org.lorvik.api.DoubleGlobal;
 import org.lorvik.api.DoubleProperty;
 import org.lorvik.api.Master;
-import org.jspecify.annotations.Nullable;
 import org.lorvik.api.Schema;
 import org.lorvik.api.SourceSet;
 import org.lorvik.api.SuperstepContext;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexBatch;
+
 /** One PageRank vector: that of the job, or of one topic. Its arrays hold one batch. */
 final class RankColumn {
   /** The combined messages, which {@link #computeRanks} turns into the ranks. */
@@ -28,7 +29,8 @@ final class RankColumn {
   private final @Nullable InitialRanks initialRanks;
 
   /** {@code sources} is null if all vertices are sources. */
-  RankColumn(Schema schema, String name, @Nullable SourceSet sources, double damping, boolean isWeighted) {
+  RankColumn(
+      Schema schema, String name, @Nullable SourceSet sources, double damping, boolean isWeighted) {
     this.damping = damping;
     this.sources = sources;
     rank = schema.addDoubleProperty(name);
@@ -104,12 +106,14 @@ final class RankColumn {
   }
 
   void prepareIteration(Master master) {
-    double scale = master.getSuperstep() == 0 && initialRanks != null ? initialRanks.computeScale(master) : 1;
+    double scale =
+        master.getSuperstep() == 0 && initialRanks != null ? initialRanks.computeScale(master) : 1;
     double spreadRank = 1 - damping + damping * (scale * master.getAggregate(danglingRank));
     master.setGlobal(teleportRank, spreadRank * getTeleportShare(master));
   }
 
   private double getTeleportShare(SuperstepContext context) {
-    return 1.0 / (sources == null ? (double) context.getGraphVertexCount() : sources.getTotalWeight());
+    return 1.0
+        / (sources == null ? (double) context.getGraphVertexCount() : sources.getTotalWeight());
   }
 }

@@ -1,14 +1,17 @@
 package org.lorvik.algorithms;
 
 import org.jspecify.annotations.Nullable;
-import org.lorvik.api.Parameters;
 import org.lorvik.api.GraphPartition;
 import org.lorvik.api.Master;
+import org.lorvik.api.Parameters;
 import org.lorvik.api.Schema;
 import org.lorvik.api.SuperstepContext;
 import org.lorvik.api.Vertex;
 
-/** Decides when a vertex of sssp or bfs sends its distance, whether it does so eagerly, and when the search for predecessors takes over. */
+/**
+ * Decides when a vertex of sssp or bfs sends its distance, whether it does so eagerly, and when the
+ * search for predecessors takes over.
+ */
 final class SearchSchedule {
   // A superstep is nearly idle if its barrier costs this many times as much as its edges.
   private static final int NARROW_COST_RATIO = 2;
@@ -16,13 +19,16 @@ final class SearchSchedule {
   private final DistanceLimit limit;
   private final DeepSearch deepSearch;
   private final ChainShortcut shortcut;
-private final @Nullable Predecessors predecessors;
+  private final @Nullable Predecessors predecessors;
 
   SearchSchedule(Schema schema, Parameters parameters, ChainShortcut.Distances distances) {
     limit = new DistanceLimit(schema);
     deepSearch = new DeepSearch(schema);
     shortcut = new ChainShortcut(schema, distances);
-predecessors = ParameterChecks.readFlag(parameters, "predecessors") ? new Predecessors(schema, distances) : null;
+    predecessors =
+        ParameterChecks.readFlag(parameters, "predecessors")
+            ? new Predecessors(schema, distances)
+            : null;
   }
 
   DistanceLimit getLimit() {
@@ -34,36 +40,36 @@ predecessors = ParameterChecks.readFlag(parameters, "predecessors") ? new Predec
   }
 
   void computePartition(GraphPartition partition) {
-  if (predecessors != null && predecessors.isRunning(partition)) {
-    predecessors.computePartition(partition);
-  } else {
-    shortcut.computePartition(partition);
+    if (predecessors != null && predecessors.isRunning(partition)) {
+      predecessors.computePartition(partition);
+    } else {
+      shortcut.computePartition(partition);
+    }
   }
-}
 
-/** Returns false, and does nothing, until the distances are final. */
-boolean computeAfterSearch(Vertex vertex) {
-  if (predecessors == null || !predecessors.isRunning(vertex)) {
-    return false;
+  /** Returns false, and does nothing, until the distances are final. */
+  boolean computeAfterSearch(Vertex vertex) {
+    if (predecessors == null || !predecessors.isRunning(vertex)) {
+      return false;
+    }
+    predecessors.computeVertex(vertex);
+    return true;
   }
-  predecessors.computeVertex(vertex);
-  return true;
-}
 
-/** Like {@link #computeAfterSearch(Vertex)}, for the master. */
-boolean computeAfterSearch(Master master) {
-  if (predecessors == null || !predecessors.isRunning(master)) {
-    return false;
+  /** Like {@link #computeAfterSearch(Vertex)}, for the master. */
+  boolean computeAfterSearch(Master master) {
+    if (predecessors == null || !predecessors.isRunning(master)) {
+      return false;
+    }
+    predecessors.computeMaster(master);
+    return true;
   }
-  predecessors.computeMaster(master);
-  return true;
-}
 
-void addSource(Vertex vertex) {
-  if (predecessors != null) {
-    predecessors.addSource(vertex);
+  void addSource(Vertex vertex) {
+    if (predecessors != null) {
+      predecessors.addSource(vertex);
+    }
   }
-}
 
   /** See {@link DistanceLimit#admitSender}. */
   boolean admitSender(Vertex vertex, double distance, double previousDistance) {
@@ -72,18 +78,18 @@ void addSource(Vertex vertex) {
       return false;
     }
     boolean isAdmitted = limit.admitSender(vertex, distance, previousDistance);
-if (predecessors != null && !isAdmitted && vertex.getOutDegree() > 0) {
-  predecessors.countDelayedSender(vertex);
-}
-return isAdmitted;
+    if (predecessors != null && !isAdmitted && vertex.getOutDegree() > 0) {
+      predecessors.countDelayedSender(vertex);
+    }
+    return isAdmitted;
   }
 
   /** Decides for the next superstep, after the program has set the limit's window. */
   void updateState(Master master) {
     long sentEdgeCount = limit.getSentEdgeCount(master);
     if (predecessors != null && sentEdgeCount == 0) {
-  predecessors.startAfterSearch(master);
-} else if (shortcut.isRunning(master) && sentEdgeCount == 0) {
+      predecessors.startAfterSearch(master);
+    } else if (shortcut.isRunning(master) && sentEdgeCount == 0) {
       // No vertex was delayed, so all distances are final. Only the shortcut still has messages.
       master.haltJob();
       return;

@@ -1,16 +1,19 @@
 package org.lorvik.algorithms;
 
+import java.util.function.IntPredicate;
+import org.lorvik.algorithms.louvain.KeyTable;
 import org.lorvik.api.Direction;
 import org.lorvik.api.GraphPartition;
 import org.lorvik.api.IntArray;
-import java.util.function.IntPredicate;
-import org.lorvik.algorithms.louvain.KeyTable;
 import org.lorvik.api.LongChannel;
 import org.lorvik.api.LongMessages;
 import org.lorvik.api.PartitionChannel;
 import org.lorvik.api.PartitionEdges;
 import org.lorvik.api.Schema;
-/** Collects a subgraph in one partition, which finds its strong components by Tarjan's algorithm. */
+
+/**
+ * Collects a subgraph in one partition, which finds its strong components by Tarjan's algorithm.
+ */
 final class SequentialComponents {
   // A row is a vertex's index, id and out-degree, and then its neighbors' indexes.
   private static final int HEADER_LENGTH = 3;
@@ -73,7 +76,9 @@ final class SequentialComponents {
       messages = partition.getMessages(rows);
       vertices = SmallestIds.createTable(partition);
       rowStarts = partition.createScratchArray(IntArray.class, 0);
-      for (int start = 0; start < messages.getCount(); start += HEADER_LENGTH + (int) messages.getLong(start + 2)) {
+      for (int start = 0;
+          start < messages.getCount();
+          start += HEADER_LENGTH + (int) messages.getLong(start + 2)) {
         vertices.internKey(messages.getLong(start));
         rowStarts.addInt(start);
       }
@@ -108,9 +113,13 @@ final class SequentialComponents {
       nextEntries.setInt(vertex, rowStarts.getInt(vertex) + HEADER_LENGTH);
     }
 
-    /** Returns -1 if none is left. The next call starts at the same edge, and takes its low link. */
+    /**
+     * Returns -1 if none is left. The next call starts at the same edge, and takes its low link.
+     */
     private int findUnvisitedNeighbor(int vertex) {
-      for (int entry = nextEntries.getInt(vertex), end = rowStarts.getInt(vertex + 1); entry < end; entry++) {
+      for (int entry = nextEntries.getInt(vertex), end = rowStarts.getInt(vertex + 1);
+          entry < end;
+          entry++) {
         int neighbor = vertices.findKey(messages.getLong(entry));
         int lowLink = neighbor < 0 ? DONE : lowLinks.getInt(neighbor);
         if (lowLink == 0) {

@@ -25,7 +25,10 @@ public final class ShortestPaths implements VertexProgram {
   private final DoubleAggregator minSourceWeight;
   private final SearchSchedule schedule;
 
-  /** Reads {@code source}, which is one id or several separated by commas, or a source file, and {@code predecessors}. */
+  /**
+   * Reads {@code source}, which is one id or several separated by commas, or a source file, and
+   * {@code predecessors}.
+   */
   public ShortestPaths(Schema schema, Parameters parameters) {
     sources = SourceSet.requireSources(schema, parameters);
     schema.requireNonNegativeWeights();
@@ -53,7 +56,9 @@ public final class ShortestPaths implements VertexProgram {
 
   @Override
   public void computeVertex(Vertex vertex) {
-if (schedule.computeAfterSearch(vertex)) { return; }
+    if (schedule.computeAfterSearch(vertex)) {
+      return;
+    }
     if (vertex.getSuperstep() == 0) {
       initializeVertex(vertex);
       return;
@@ -75,7 +80,9 @@ if (schedule.computeAfterSearch(vertex)) { return; }
 
   @Override
   public void computeMaster(Master master) {
-if (schedule.computeAfterSearch(master)) { return; }
+    if (schedule.computeAfterSearch(master)) {
+      return;
+    }
     DistanceLimit limit = schedule.getLimit();
     if (master.getGraphEdgeCount() < DeepSearch.MIN_EDGE_COUNT) {
       limit.setWindow(master, Double.POSITIVE_INFINITY);
@@ -91,7 +98,8 @@ if (schedule.computeAfterSearch(master)) { return; }
   private void initializeVertex(Vertex vertex) {
     boolean isSource = sources.containsVertex(vertex);
     vertex.setValue(distance, isSource ? 0 : Double.POSITIVE_INFINITY);
-    if (isSource) { schedule.addSource(vertex);
+    if (isSource) {
+      schedule.addSource(vertex);
       vertex.sendToNeighbors(candidates, 0);
       schedule.getLimit().countFinalSender(vertex);
       for (int edge = 0; edge < vertex.getOutDegree(); edge++) {

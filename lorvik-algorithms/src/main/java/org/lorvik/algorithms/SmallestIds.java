@@ -1,14 +1,15 @@
 package org.lorvik.algorithms;
 
+import org.lorvik.algorithms.louvain.KeyTable;
 import org.lorvik.api.GraphPartition;
 import org.lorvik.api.IntArray;
-import org.lorvik.algorithms.louvain.KeyTable;
 import org.lorvik.api.LongArray;
 import org.lorvik.api.LongChannel;
 import org.lorvik.api.LongMessages;
 import org.lorvik.api.LongProperty;
 import org.lorvik.api.PartitionChannel;
 import org.lorvik.api.Schema;
+
 /**
  * Tells each vertex the smallest id among the vertices with its key, in three supersteps. A
  * partition sends one candidate per key, so a large group costs little.
@@ -51,7 +52,8 @@ final class SmallestIds {
     for (int index = 0; index < messages.getCount(); index += CANDIDATE_LENGTH) {
       int sender = (int) messages.getLong(index + 2);
       partition.sendToPartition(candidates, sender, messages.getLong(index));
-      partition.sendToPartition(candidates, sender, ids.getLong(keys.findKey(messages.getLong(index))));
+      partition.sendToPartition(
+          candidates, sender, ids.getLong(keys.findKey(messages.getLong(index))));
     }
   }
 
@@ -73,11 +75,14 @@ final class SmallestIds {
   }
 
   static KeyTable createTable(GraphPartition partition) {
-    return new KeyTable(partition.createScratchArray(LongArray.class, 0), partition.createScratchArray(IntArray.class, 0));
+    return new KeyTable(
+        partition.createScratchArray(LongArray.class, 0),
+        partition.createScratchArray(IntArray.class, 0));
   }
 
   /** Returns the smallest id by the number of its key in {@code keys}. */
-  private static LongArray reduceIds(GraphPartition partition, LongMessages messages, int recordLength, KeyTable keys) {
+  private static LongArray reduceIds(
+      GraphPartition partition, LongMessages messages, int recordLength, KeyTable keys) {
     LongArray ids = partition.createScratchArray(LongArray.class, 0);
     for (int index = 0; index < messages.getCount(); index += recordLength) {
       int number = keys.internKey(messages.getLong(index));

@@ -15,13 +15,14 @@ import org.lorvik.api.Schema;
 import org.lorvik.api.SuperstepContext;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexProgram;
+
 /**
  * Labels each strongly connected component with its smallest id. A vertex is <i>live</i> until its
  * component is known.
  *
- * <p>In a <i>round</i>, roots spread their colors forwards, and each vertex keeps the smallest. A root
- * that has kept its own then finds its component by a backward search within that color. The first
- * round's only root is a hub, which finds a giant component cheaply. Between rounds, vertices
+ * <p>In a <i>round</i>, roots spread their colors forwards, and each vertex keeps the smallest. A
+ * root that has kept its own then finds its component by a backward search within that color. The
+ * first round's only root is a hub, which finds a giant component cheaply. Between rounds, vertices
  * without a live in-edge or out-edge are <i>trimmed</i>. Once the live vertices have few edges, one
  * partition finishes sequentially. See journal/strong-components.md.
  */
@@ -50,7 +51,8 @@ public final class StrongComponents implements VertexProgram {
   private static final long IN_EDGE = 1;
   private static final long OUT_EDGE = 1L << Integer.SIZE;
 
-  // The sequential limit starts as a share of the graph, and doubles after each round that removes little.
+  // The sequential limit starts as a share of the graph, and doubles after each round that removes
+  // little.
   private static final long MIN_SEQUENTIAL_SIZE = 1 << 18;
   private static final long MAX_INITIAL_SEQUENTIAL_SIZE = 1 << 22;
   private static final long MAX_SEQUENTIAL_SIZE = 1 << 26;
@@ -88,8 +90,11 @@ public final class StrongComponents implements VertexProgram {
   /** Reads {@code sequential_size}. */
   public StrongComponents(Schema schema, Parameters parameters) {
     requestedSequentialSize = parameters.getLong("sequential_size", 0);
-    ParameterChecks.checkParameter(requestedSequentialSize >= 0 && requestedSequentialSize <= MAX_SEQUENTIAL_SIZE,
-        "sequential_size", "between 0 and " + MAX_SEQUENTIAL_SIZE, requestedSequentialSize);
+    ParameterChecks.checkParameter(
+        requestedSequentialSize >= 0 && requestedSequentialSize <= MAX_SEQUENTIAL_SIZE,
+        "sequential_size",
+        "between 0 and " + MAX_SEQUENTIAL_SIZE,
+        requestedSequentialSize);
     schema.requireNeighbors(Direction.OUT);
     schema.requireNeighbors(Direction.IN);
     component = schema.addVertexIdProperty("component");
@@ -97,11 +102,22 @@ public final class StrongComponents implements VertexProgram {
     forwardKey = schema.addLongProperty("forward_key");
     backwardKey = schema.addLongProperty("backward_key");
     liveDegrees = schema.addLongProperty("live_degrees");
-    forwardKeys = schema.addMonotoneChannel("forward_keys", ChannelOptions.toNeighbors(Direction.OUT).withCombiner(Combiner.MIN), forwardKey);
+    forwardKeys =
+        schema.addMonotoneChannel(
+            "forward_keys",
+            ChannelOptions.toNeighbors(Direction.OUT).withCombiner(Combiner.MIN),
+            forwardKey);
     // A successor's color is at most the vertex's own, so MAX preserves an equal one.
-    backwardKeys = schema.addMonotoneChannel("backward_keys", ChannelOptions.toNeighbors(Direction.IN).withCombiner(Combiner.MAX), backwardKey);
-    degreeChanges = schema.addLongChannel("degree_changes", ChannelOptions.toVertices().withCombiner(Combiner.SUM));
-    labels = schema.addLongChannel("labels", ChannelOptions.toVertices().withCombiner(Combiner.MIN));
+    backwardKeys =
+        schema.addMonotoneChannel(
+            "backward_keys",
+            ChannelOptions.toNeighbors(Direction.IN).withCombiner(Combiner.MAX),
+            backwardKey);
+    degreeChanges =
+        schema.addLongChannel(
+            "degree_changes", ChannelOptions.toVertices().withCombiner(Combiner.SUM));
+    labels =
+        schema.addLongChannel("labels", ChannelOptions.toVertices().withCombiner(Combiner.MIN));
     sequential = new SequentialComponents(schema, labels);
     smallestIds = new SmallestIds(schema, state, labels);
     bestHub = schema.addLongAggregator("best_hub", Combiner.MAX);
@@ -144,12 +160,14 @@ public final class StrongComponents implements VertexProgram {
     if (currentPhase == SELECT_HUB) {
       initializeVertex(vertex);
     } else if (currentPhase == LABEL) {
-      vertex.setValue(component, Math.min(vertex.getValue(component), vertex.getCombinedMessage(labels)));
+      vertex.setValue(
+          component, Math.min(vertex.getValue(component), vertex.getCombinedMessage(labels)));
     } else if (vertex.getValue(state) == LIVE) {
       switch (currentPhase) {
         case START_FORWARD, FORWARD -> searchForwards(vertex, currentPhase == START_FORWARD);
         case START_BACKWARD, BACKWARD -> searchBackwards(vertex);
-        case COUNT -> vertex.setValue(liveDegrees, countsLiveEdges(vertex) ? 0 : getDegrees(vertex));
+        case COUNT ->
+            vertex.setValue(liveDegrees, countsLiveEdges(vertex) ? 0 : getDegrees(vertex));
         case TRIM -> trimVertex(vertex);
         default -> {}
       }
@@ -163,23 +181,38 @@ public final class StrongComponents implements VertexProgram {
       long size = getGraphSize(master);
       master.setGlobal(liveSize, size);
       master.setGlobal(hubIndex, master.getAggregate(bestHub) & COLOR_MASK);
-      master.setGlobal(sequentialSize, requestedSequentialSize > 0 ? requestedSequentialSize
-          : Math.clamp(size / SEQUENTIAL_SIZE_DIVISOR, MIN_SEQUENTIAL_SIZE, MAX_INITIAL_SEQUENTIAL_SIZE));
+      master.setGlobal(
+          sequentialSize,
+          requestedSequentialSize > 0
+              ? requestedSequentialSize
+              : Math.clamp(
+                  size / SEQUENTIAL_SIZE_DIVISOR,
+                  MIN_SEQUENTIAL_SIZE,
+                  MAX_INITIAL_SEQUENTIAL_SIZE));
     }
     master.setGlobal(liveSize, master.getGlobal(liveSize) - master.getAggregate(removedSize));
     boolean hasSenders = master.getAggregate(senderCount) > 0;
-    int nextPhase = switch (currentPhase) {
-      case SELECT_HUB -> isSmall(master) ? COLLECT : startRound(master);
-      case START_FORWARD, FORWARD -> hasSenders ? FORWARD : START_BACKWARD;
-      case START_BACKWARD, BACKWARD -> hasSenders ? BACKWARD : isSmall(master) ? COLLECT : COUNT;
-      case COUNT -> startTrimming(master);
-      case TRIM -> isSmall(master) ? COLLECT
-          : hasSenders && master.getSuperstep() < master.getGlobal(lastTrimSuperstep) ? TRIM : startRound(master);
-      case COLLECT -> SOLVE;
-      default -> LABEL;
-    };
+    int nextPhase =
+        switch (currentPhase) {
+          case SELECT_HUB -> isSmall(master) ? COLLECT : startRound(master);
+          case START_FORWARD, FORWARD -> hasSenders ? FORWARD : START_BACKWARD;
+          case START_BACKWARD, BACKWARD ->
+              hasSenders ? BACKWARD : isSmall(master) ? COLLECT : COUNT;
+          case COUNT -> startTrimming(master);
+          case TRIM ->
+              isSmall(master)
+                  ? COLLECT
+                  : hasSenders && master.getSuperstep() < master.getGlobal(lastTrimSuperstep)
+                      ? TRIM
+                      : startRound(master);
+          case COLLECT -> SOLVE;
+          default -> LABEL;
+        };
     master.setGlobal(phase, nextPhase);
-    if (nextPhase != currentPhase && nextPhase != FORWARD && nextPhase != BACKWARD && nextPhase <= COLLECT) {
+    if (nextPhase != currentPhase
+        && nextPhase != FORWARD
+        && nextPhase != BACKWARD
+        && nextPhase <= COLLECT) {
       master.activateAllVertices();
     }
   }
@@ -196,7 +229,8 @@ public final class StrongComponents implements VertexProgram {
     long size = master.getGlobal(liveSize);
     long startSize = master.getGlobal(roundStartSize);
     if (master.getGlobal(round) > 1 && startSize - size < startSize / MIN_PROGRESS_DIVISOR) {
-      master.setGlobal(sequentialSize, Math.min(MAX_SEQUENTIAL_SIZE, 2 * master.getGlobal(sequentialSize)));
+      master.setGlobal(
+          sequentialSize, Math.min(MAX_SEQUENTIAL_SIZE, 2 * master.getGlobal(sequentialSize)));
     }
     master.setGlobal(roundStartSize, size);
     master.setGlobal(round, master.getGlobal(round) + 1);
@@ -204,8 +238,13 @@ public final class StrongComponents implements VertexProgram {
   }
 
   private int startTrimming(Master master) {
-    master.setGlobal(lastTrimSuperstep, (long) master.getSuperstep() + MIN_TRIM_SUPERSTEP_COUNT
-        + ROUND_COST_PER_EDGE * master.getGlobal(liveSize) / DistanceLimit.getBarrierEdgeCount(master));
+    master.setGlobal(
+        lastTrimSuperstep,
+        (long) master.getSuperstep()
+            + MIN_TRIM_SUPERSTEP_COUNT
+            + ROUND_COST_PER_EDGE
+                * master.getGlobal(liveSize)
+                / DistanceLimit.getBarrierEdgeCount(master));
     return TRIM;
   }
 
@@ -223,7 +262,8 @@ public final class StrongComponents implements VertexProgram {
       }
     }
     long score = Double.doubleToRawLongBits((double) bestProduct) & ~COLOR_MASK;
-    partition.addToAggregate(bestHub, score | (partition.getFirstVertexIndex(partition.getNumber()) + bestPosition));
+    partition.addToAggregate(
+        bestHub, score | (partition.getFirstVertexIndex(partition.getNumber()) + bestPosition));
   }
 
   private static long getDegree(PartitionEdges edges, int position) {
@@ -231,7 +271,8 @@ public final class StrongComponents implements VertexProgram {
   }
 
   private static long getDegrees(Vertex vertex) {
-    return OUT_EDGE * vertex.getOutDegree() + IN_EDGE * getDegree(vertex.getPartition().getEdges(Direction.IN), vertex.getPosition());
+    return OUT_EDGE * vertex.getOutDegree()
+        + IN_EDGE * getDegree(vertex.getPartition().getEdges(Direction.IN), vertex.getPosition());
   }
 
   private void initializeVertex(Vertex vertex) {
@@ -260,7 +301,8 @@ public final class StrongComponents implements VertexProgram {
 
   private void searchForwards(Vertex vertex, boolean startsRound) {
     long key = vertex.getCombinedMessage(forwardKeys);
-    if (startsRound && (vertex.getGlobal(round) > 1 || getIndex(vertex) == vertex.getGlobal(hubIndex))) {
+    if (startsRound
+        && (vertex.getGlobal(round) > 1 || getIndex(vertex) == vertex.getGlobal(hubIndex))) {
       key = Math.min(key, getForwardKey(vertex, getColor(getIndex(vertex))));
     }
     if (key < vertex.getValue(forwardKey)) {
@@ -273,17 +315,22 @@ public final class StrongComponents implements VertexProgram {
   private void searchBackwards(Vertex vertex) {
     long message = vertex.getCombinedMessage(backwardKeys);
     long key = vertex.getValue(forwardKey);
-    boolean isReached = vertex.hasMessage(backwardKeys) && key == getForwardKey(vertex, message & COLOR_MASK);
+    boolean isReached =
+        vertex.hasMessage(backwardKeys) && key == getForwardKey(vertex, message & COLOR_MASK);
     if (isReached || key == getForwardKey(vertex, getColor(getIndex(vertex)))) {
       removeVertex(vertex, key & COLOR_MASK);
-      vertex.sendToNeighborsEagerly(backwardKeys, vertex.getGlobal(round) << COLOR_BIT_COUNT | (key & COLOR_MASK));
+      vertex.sendToNeighborsEagerly(
+          backwardKeys, vertex.getGlobal(round) << COLOR_BIT_COUNT | (key & COLOR_MASK));
       vertex.addToAggregate(senderCount, 1);
     } else {
       vertex.setValue(backwardKey, Math.max(vertex.getValue(backwardKey), message));
     }
   }
 
-  /** Returns whether the live vertices add their edges. Otherwise the others subtract theirs, which are fewer. */
+  /**
+   * Returns whether the live vertices add their edges. Otherwise the others subtract theirs, which
+   * are fewer.
+   */
   private boolean countsLiveEdges(SuperstepContext context) {
     return context.getGlobal(liveSize) < getGraphSize(context) / 2;
   }
@@ -302,8 +349,11 @@ public final class StrongComponents implements VertexProgram {
     sendAlongEdges(partition, partition.getEdges(Direction.IN), position, sign * OUT_EDGE);
   }
 
-  private void sendAlongEdges(GraphPartition partition, PartitionEdges edges, int position, long change) {
-    for (int edge = edges.getFirstEdge(position), end = edges.getFirstEdge(position + 1); edge < end; edge++) {
+  private void sendAlongEdges(
+      GraphPartition partition, PartitionEdges edges, int position, long change) {
+    for (int edge = edges.getFirstEdge(position), end = edges.getFirstEdge(position + 1);
+        edge < end;
+        edge++) {
       partition.sendToVertex(degreeChanges, edges.getNeighborIndex(edge), change);
     }
   }

@@ -1,8 +1,8 @@
 package org.lorvik.api;
 
-import java.util.SortedMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 
 /**
  * Collects a program's declarations. Every method throws IllegalStateException once the program's
@@ -60,44 +60,52 @@ public interface Schema {
   /** Adds a variable-length value per vertex, initially empty. It cannot be the first property. */
   BytesProperty addBytesProperty(String name);
 
-/** Adds 1 to 128 doubles per vertex, as properties named {@code name_0}, {@code name_1} and so on. */
-default DoubleVectorProperty addDoubleVectorProperty(String name, int width) {
-  int firstIndex = 0;
-  for (int index = 0, count = VectorWidths.countWords(name, width, Double.BYTES); index < count; index++) {
-    firstIndex = addDoubleProperty(name + "_" + index).index() - index;
+  /**
+   * Adds 1 to 128 doubles per vertex, as properties named {@code name_0}, {@code name_1} and so on.
+   */
+  default DoubleVectorProperty addDoubleVectorProperty(String name, int width) {
+    int firstIndex = 0;
+    for (int index = 0, count = VectorWidths.countWords(name, width, Double.BYTES);
+        index < count;
+        index++) {
+      firstIndex = addDoubleProperty(name + "_" + index).index() - index;
+    }
+    return new DoubleVectorProperty(firstIndex, width);
   }
-  return new DoubleVectorProperty(firstIndex, width);
-}
 
-/** Like {@link #addDoubleVectorProperty}, for longs. */
-default LongVectorProperty addLongVectorProperty(String name, int width) {
-  int firstIndex = 0;
-  for (int index = 0, count = VectorWidths.countWords(name, width, Long.BYTES); index < count; index++) {
-    firstIndex = addLongProperty(name + "_" + index).index() - index;
+  /** Like {@link #addDoubleVectorProperty}, for longs. */
+  default LongVectorProperty addLongVectorProperty(String name, int width) {
+    int firstIndex = 0;
+    for (int index = 0, count = VectorWidths.countWords(name, width, Long.BYTES);
+        index < count;
+        index++) {
+      firstIndex = addLongProperty(name + "_" + index).index() - index;
+    }
+    return new LongVectorProperty(firstIndex, width);
   }
-  return new LongVectorProperty(firstIndex, width);
-}
 
-/** Adds {@code width} bytes per vertex, initially 0: a multiple of 8, up to 1,024. */
-default ByteVectorProperty addByteVectorProperty(String name, int width) {
-  return new ByteVectorProperty(addLongVectorProperty(name, VectorWidths.countWords(name, width, Byte.BYTES)));
-}
+  /** Adds {@code width} bytes per vertex, initially 0: a multiple of 8, up to 1,024. */
+  default ByteVectorProperty addByteVectorProperty(String name, int width) {
+    return new ByteVectorProperty(
+        addLongVectorProperty(name, VectorWidths.countWords(name, width, Byte.BYTES)));
+  }
 
-/**
- * Adds a channel whose messages are 1 to 128 doubles. The combiner, the edge function and the
- * precision apply to each element. It supports only {@code sendToNeighbors}.
- *
- * @param options with a direction and a combiner
- */
-DoubleVectorChannel addDoubleVectorChannel(String name, int width, ChannelOptions options);
+  /**
+   * Adds a channel whose messages are 1 to 128 doubles. The combiner, the edge function and the
+   * precision apply to each element. It supports only {@code sendToNeighbors}.
+   *
+   * @param options with a direction and a combiner
+   */
+  DoubleVectorChannel addDoubleVectorChannel(String name, int width, ChannelOptions options);
 
-/** Like {@link #addDoubleVectorChannel}, for longs. */
-LongVectorChannel addLongVectorChannel(String name, int width, ChannelOptions options);
+  /** Like {@link #addDoubleVectorChannel}, for longs. */
+  LongVectorChannel addLongVectorChannel(String name, int width, ChannelOptions options);
 
-/**
- * Like {@link #addDoubleVectorChannel}, for signed bytes. The width is a multiple of 8, up to 1,024.
- */
-ByteVectorChannel addByteVectorChannel(String name, int width, ChannelOptions options);
+  /**
+   * Like {@link #addDoubleVectorChannel}, for signed bytes. The width is a multiple of 8, up to
+   * 1,024.
+   */
+  ByteVectorChannel addByteVectorChannel(String name, int width, ChannelOptions options);
 
   /**
    * Adds an array per partition, initially empty. Checkpoints include it.
@@ -151,11 +159,12 @@ ByteVectorChannel addByteVectorChannel(String name, int width, ChannelOptions op
   /** Reads the source file's {@code weight} column, if any, for {@link SourceSet#getWeight}. */
   void readSourceWeights();
 
-/**
- * Returns the sources of each value of the source file's {@code topic} column, or none if the job has no such
- * column. The engine first calls the constructor without topics, to learn that it needs them.
- */
-SortedMap<String, SourceSet> readSourceTopics();
+  /**
+   * Returns the sources of each value of the source file's {@code topic} column, or none if the job
+   * has no such column. The engine first calls the constructor without topics, to learn that it
+   * needs them.
+   */
+  SortedMap<String, SourceSet> readSourceTopics();
 
   /** Returns whether the job has {@code --vertex-values}. */
   boolean hasVertexValues();

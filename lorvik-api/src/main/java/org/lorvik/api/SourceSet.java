@@ -25,10 +25,12 @@ public interface SourceSet {
     return containsVertex(vertex) ? 1 : 0;
   }
 
-/** Writes {@link #getWeight} of each vertex of {@code batch} to {@code target}. */
-default void readWeights(VertexBatch batch, double[] target) {
-  for (int index = 0; index < batch.getVertexCount(); index++) { target[index] = getWeight(batch.getVertex(index)); }
-}
+  /** Writes {@link #getWeight} of each vertex of {@code batch} to {@code target}. */
+  default void readWeights(VertexBatch batch, double[] target) {
+    for (int index = 0; index < batch.getVertexCount(); index++) {
+      target[index] = getWeight(batch.getVertex(index));
+    }
+  }
 
   /** Returns the sum of the sources' weights, which is between 1e-250 and 1e250. */
   default double getTotalWeight() {

@@ -13,15 +13,24 @@ public final class VectorWidths {
     if (width < step || width > MAX_BYTES / elementBytes || width % step != 0) {
       throw new IllegalArgumentException(
           "the width of vector '%s' must be %sbetween %d and %d, but is %d"
-              .formatted(name, step == 1 ? "" : "a multiple of " + step + " ", step, MAX_BYTES / elementBytes, width));
+              .formatted(
+                  name,
+                  step == 1 ? "" : "a multiple of " + step + " ",
+                  step,
+                  MAX_BYTES / elementBytes,
+                  width));
     }
     return width / step;
   }
 
-  /** Throws IllegalArgumentException unless an array's {@code length} equals its vector's {@code width}. */
+  /**
+   * Throws IllegalArgumentException unless an array's {@code length} equals its vector's {@code
+   * width}.
+   */
   public static void checkLength(int length, int width) {
     if (length != width) {
-      throw new IllegalArgumentException("the array has length " + length + ", but the vector has width " + width);
+      throw new IllegalArgumentException(
+          "the array has length " + length + ", but the vector has width " + width);
     }
   }
 }

@@ -48,40 +48,51 @@ public interface Vertex extends SuperstepContext {
    */
   void setValue(BytesProperty property, ByteBuffer value);
 
-default void setValue(DoubleVectorProperty property, double[] value) {
-  VectorWidths.checkLength(value.length, property.width());
-  for (int index = 0; index < value.length; index++) { setValue(property.getElement(index), value[index]); }
-}
-
-default void setValue(LongVectorProperty property, long[] value) {
-  VectorWidths.checkLength(value.length, property.width());
-  for (int index = 0; index < value.length; index++) { setValue(property.getElement(index), value[index]); }
-}
-
-default void setValue(ByteVectorProperty property, byte[] value) {
-  VectorWidths.checkLength(value.length, property.getWidth());
-  for (int index = 0; index < value.length / Long.BYTES; index++) {
-    setValue(property.words().getElement(index), (long) ByteVectorProperty.WORD_VIEW.get(value, index * Long.BYTES));
+  default void setValue(DoubleVectorProperty property, double[] value) {
+    VectorWidths.checkLength(value.length, property.width());
+    for (int index = 0; index < value.length; index++) {
+      setValue(property.getElement(index), value[index]);
+    }
   }
-}
 
-/** Copies a vector to {@code target}. Every array that holds a vector must have its width. */
-default void readValue(DoubleVectorProperty property, double[] target) {
-  VectorWidths.checkLength(target.length, property.width());
-  for (int index = 0; index < target.length; index++) { target[index] = getValue(property.getElement(index)); }
-}
-
-default void readValue(LongVectorProperty property, long[] target) {
-  VectorWidths.checkLength(target.length, property.width());
-  for (int index = 0; index < target.length; index++) { target[index] = getValue(property.getElement(index)); }
-}
-
-default void readValue(ByteVectorProperty property, byte[] target) {
-  VectorWidths.checkLength(target.length, property.getWidth());
-  for (int index = 0; index < target.length / Long.BYTES; index++) {
-    ByteVectorProperty.WORD_VIEW.set(target, index * Long.BYTES, getValue(property.words().getElement(index)));
+  default void setValue(LongVectorProperty property, long[] value) {
+    VectorWidths.checkLength(value.length, property.width());
+    for (int index = 0; index < value.length; index++) {
+      setValue(property.getElement(index), value[index]);
+    }
   }
-}
+
+  default void setValue(ByteVectorProperty property, byte[] value) {
+    VectorWidths.checkLength(value.length, property.getWidth());
+    for (int index = 0; index < value.length / Long.BYTES; index++) {
+      setValue(
+          property.words().getElement(index),
+          (long) ByteVectorProperty.WORD_VIEW.get(value, index * Long.BYTES));
+    }
+  }
+
+  /** Copies a vector to {@code target}. Every array that holds a vector must have its width. */
+  default void readValue(DoubleVectorProperty property, double[] target) {
+    VectorWidths.checkLength(target.length, property.width());
+    for (int index = 0; index < target.length; index++) {
+      target[index] = getValue(property.getElement(index));
+    }
+  }
+
+  default void readValue(LongVectorProperty property, long[] target) {
+    VectorWidths.checkLength(target.length, property.width());
+    for (int index = 0; index < target.length; index++) {
+      target[index] = getValue(property.getElement(index));
+    }
+  }
+
+  default void readValue(ByteVectorProperty property, byte[] target) {
+    VectorWidths.checkLength(target.length, property.getWidth());
+    for (int index = 0; index < target.length / Long.BYTES; index++) {
+      ByteVectorProperty.WORD_VIEW.set(
+          target, index * Long.BYTES, getValue(property.words().getElement(index)));
+    }
+  }
 
   /**
    * Returns whether the previous superstep sent this vertex a message on the channel. On a monotone
@@ -98,14 +109,14 @@ default void readValue(ByteVectorProperty property, byte[] target) {
    */
   long getCombinedMessage(LongChannel channel);
 
-/** Copies the element-wise combined message, or the combiner's identity, to {@code target}. */
-void readCombinedMessage(DoubleVectorChannel channel, double[] target);
+  /** Copies the element-wise combined message, or the combiner's identity, to {@code target}. */
+  void readCombinedMessage(DoubleVectorChannel channel, double[] target);
 
-/** Copies the element-wise combined message, or the combiner's identity, to {@code target}. */
-void readCombinedMessage(LongVectorChannel channel, long[] target);
+  /** Copies the element-wise combined message, or the combiner's identity, to {@code target}. */
+  void readCombinedMessage(LongVectorChannel channel, long[] target);
 
-/** Copies the element-wise combined message, or the combiner's identity, to {@code target}. */
-void readCombinedMessage(ByteVectorChannel channel, byte[] target);
+  /** Copies the element-wise combined message, or the combiner's identity, to {@code target}. */
+  void readCombinedMessage(ByteVectorChannel channel, byte[] target);
 
   /** Returns the messages of a channel without a combiner, in a fixed order. */
   DoubleMessages getMessages(DoubleChannel channel);
@@ -125,14 +136,14 @@ void readCombinedMessage(ByteVectorChannel channel, byte[] target);
   /** Sends a copy of the remaining bytes along each edge in the channel's direction. */
   void sendToNeighbors(BytesChannel channel, ByteBuffer value);
 
-/** Sends a copy of the vector along each edge in the channel's direction. */
-void sendToNeighbors(DoubleVectorChannel channel, double[] value);
+  /** Sends a copy of the vector along each edge in the channel's direction. */
+  void sendToNeighbors(DoubleVectorChannel channel, double[] value);
 
-/** Sends a copy of the vector along each edge in the channel's direction. */
-void sendToNeighbors(LongVectorChannel channel, long[] value);
+  /** Sends a copy of the vector along each edge in the channel's direction. */
+  void sendToNeighbors(LongVectorChannel channel, long[] value);
 
-/** Sends a copy of the vector along each edge in the channel's direction. */
-void sendToNeighbors(ByteVectorChannel channel, byte[] value);
+  /** Sends a copy of the vector along each edge in the channel's direction. */
+  void sendToNeighbors(ByteVectorChannel channel, byte[] value);
 
   /**
    * Like {@code sendToNeighbors} on a monotone channel, but a neighbour in the same partition may

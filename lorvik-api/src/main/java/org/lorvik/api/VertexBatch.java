@@ -63,14 +63,16 @@ public interface VertexBatch {
     }
   }
 
-/** {@code target} has one array per element of the vectors. */
-default void readCombinedMessages(DoubleVectorChannel channel, double[][] target) {
-  double[] vector = new double[target.length];
-  for (int index = 0; index < getVertexCount(); index++) {
-    getVertex(index).readCombinedMessage(channel, vector);
-    for (int element = 0; element < vector.length; element++) { target[element][index] = vector[element]; }
+  /** {@code target} has one array per element of the vectors. */
+  default void readCombinedMessages(DoubleVectorChannel channel, double[][] target) {
+    double[] vector = new double[target.length];
+    for (int index = 0; index < getVertexCount(); index++) {
+      getVertex(index).readCombinedMessage(channel, vector);
+      for (int element = 0; element < vector.length; element++) {
+        target[element][index] = vector[element];
+      }
+    }
   }
-}
 
   default void sendToNeighbors(DoubleChannel channel, double[] values) {
     for (int index = 0; index < getVertexCount(); index++) {
@@ -86,14 +88,16 @@ default void readCombinedMessages(DoubleVectorChannel channel, double[][] target
     }
   }
 
-/** {@code values} has one array per element of the vectors. */
-default void sendToNeighbors(DoubleVectorChannel channel, double[][] values) {
-  double[] vector = new double[values.length];
-  for (int index = 0; index < getVertexCount(); index++) {
-    for (int element = 0; element < vector.length; element++) { vector[element] = values[element][index]; }
-    getVertex(index).sendToNeighbors(channel, vector);
+  /** {@code values} has one array per element of the vectors. */
+  default void sendToNeighbors(DoubleVectorChannel channel, double[][] values) {
+    double[] vector = new double[values.length];
+    for (int index = 0; index < getVertexCount(); index++) {
+      for (int element = 0; element < vector.length; element++) {
+        vector[element] = values[element][index];
+      }
+      getVertex(index).sendToNeighbors(channel, vector);
+    }
   }
-}
 
   default void addToAggregate(DoubleAggregator aggregator, double[] values) {
     for (int index = 0; index < getVertexCount(); index++) {

@@ -1,6 +1,5 @@
 package org.lorvik.cli;
 
-import org.lorvik.algorithms.HarmonicCentrality;
 import static org.lorvik.cli.UsageException.checkUsage;
 
 import java.io.IOException;
@@ -16,6 +15,7 @@ import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.algorithms.Algorithms;
+import org.lorvik.algorithms.HarmonicCentrality;
 import org.lorvik.algorithms.louvain.Louvain;
 import org.lorvik.client.JobRequest;
 import org.lorvik.client.LorvikException;
@@ -28,12 +28,22 @@ final class ProgramOptions {
   /** The options that are parameters of each built-in algorithm. */
   private static final Map<String, Set<String>> PARAMETER_NAMES =
       Map.of(
-          "pagerank", Set.of("iterations", "tolerance", "damping", "source", "weighted"),
-          "cdlp", Set.of("iterations"),
-          "louvain", Set.of("resolution"),
-          "sssp", Set.of("source", "predecessors"),
-          "bfs", Set.of("source", "predecessors"),
-          "wcc", Set.of(), "harmonic", Set.of("registers"), "scc", Set.of("sequential_size"));
+          "pagerank",
+          Set.of("iterations", "tolerance", "damping", "source", "weighted"),
+          "cdlp",
+          Set.of("iterations"),
+          "louvain",
+          Set.of("resolution"),
+          "sssp",
+          Set.of("source", "predecessors"),
+          "bfs",
+          Set.of("source", "predecessors"),
+          "wcc",
+          Set.of(),
+          "harmonic",
+          Set.of("registers"),
+          "scc",
+          Set.of("sequential_size"));
 
   /** The candidates of shell completion. */
   static final class AlgorithmNames implements Iterable<String> {
@@ -47,7 +57,9 @@ final class ProgramOptions {
       arity = "0..1",
       paramLabel = "ALGORITHM",
       completionCandidates = AlgorithmNames.class,
-      description = "pagerank, sssp, cdlp (label propagation), louvain, wcc, scc, bfs or harmonic (centrality).")
+      description =
+          "pagerank, sssp, cdlp (label propagation), louvain, wcc, scc, bfs or harmonic"
+              + " (centrality).")
   private @Nullable String algorithm;
 
   @Option(
@@ -77,8 +89,15 @@ final class ProgramOptions {
       description = "louvain: a larger value gives smaller communities. Default: 1.")
   private @Nullable Double resolution;
 
-@Option(names = "--registers", paramLabel = "N", description = "harmonic: a power of 2 from 16 to 65536. Four times as many halve the error, and take longer. Default: " + HarmonicCentrality.DEFAULT_REGISTER_COUNT + ".")
-private @Nullable Integer registerCount;
+  @Option(
+      names = "--registers",
+      paramLabel = "N",
+      description =
+          "harmonic: a power of 2 from 16 to 65536. Four times as many halve the error, and take"
+              + " longer. Default: "
+              + HarmonicCentrality.DEFAULT_REGISTER_COUNT
+              + ".")
+  private @Nullable Integer registerCount;
 
   @Option(
       names = "--source",
@@ -95,8 +114,10 @@ private @Nullable Integer registerCount;
       description = "pagerank: divide a rank in proportion to the edge weights.")
   private boolean isWeighted;
 
-@Option(names = "--predecessors", description = "sssp and bfs: add a column with the previous vertex on a shortest path.")
-private boolean hasPredecessors;
+  @Option(
+      names = "--predecessors",
+      description = "sssp and bfs: add a column with the previous vertex on a shortest path.")
+  private boolean hasPredecessors;
 
   @Option(names = "--jar", paramLabel = "FILE", description = "A local jar with a vertex program.")
   @Nullable Path jar;
@@ -164,16 +185,21 @@ private boolean hasPredecessors;
           "--resolution must be between 0 and 1e12, but is " + resolution);
       parameters.put("resolution", resolution.toString());
     }
-if (registerCount != null) {
-checkUsage(HarmonicCentrality.isValidRegisterCount(registerCount), "--registers must be a power of 2 between 16 and 65536, but is " + registerCount);
-parameters.put("registers", registerCount.toString()); }
+    if (registerCount != null) {
+      checkUsage(
+          HarmonicCentrality.isValidRegisterCount(registerCount),
+          "--registers must be a power of 2 between 16 and 65536, but is " + registerCount);
+      parameters.put("registers", registerCount.toString());
+    }
     if (!sourceLists.isEmpty()) {
       parameters.put("source", String.join(",", sourceLists));
     }
     if (isWeighted) {
       parameters.put("weighted", "true");
     }
-if (hasPredecessors) { parameters.put("predecessors", "true"); }
+    if (hasPredecessors) {
+      parameters.put("predecessors", "true");
+    }
     namedParameters.forEach(
         (key, value) ->
             checkUsage(parameters.put(key, value) == null, "--param " + key + " repeats --" + key));

@@ -1,18 +1,18 @@
 package org.lorvik.testkit;
 
-import org.lorvik.engine.proto.GraphRequirements;
-import java.util.List;
-import org.lorvik.engine.preparation.table.SourceTopics;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.util.List;
 import org.lorvik.api.VertexProgram;
 import org.lorvik.engine.channel.registry.ChannelKinds;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.preparation.SequentialStageDriver;
+import org.lorvik.engine.preparation.table.SourceTopics;
 import org.lorvik.engine.program.ProgramClass;
+import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.RunSpec;
@@ -33,7 +33,7 @@ public final class LocalJob {
   private final StringBuilder edgeLines = new StringBuilder();
   private final StringBuilder vertexLines = new StringBuilder();
   private final StringBuilder sourceLines = new StringBuilder();
-private String sourceHeader = "id\tweight\n";
+  private String sourceHeader = "id\tweight\n";
   private final StringBuilder valueLines = new StringBuilder();
 
   private LocalJob(Class<? extends VertexProgram> programClass) {
@@ -77,13 +77,15 @@ private String sourceHeader = "id\tweight\n";
     return this;
   }
 
-/** Adds a row with a {@code topic} to the job's {@code --source-file}. Then every row needs one. */
-public LocalJob addSource(long id, double weight, String topic) {
-  sourceHeader = "id\tweight\ttopic\n";
-  addSource(id, weight);
-  sourceLines.insert(sourceLines.length() - 1, "\t" + topic);
-  return this;
-}
+  /**
+   * Adds a row with a {@code topic} to the job's {@code --source-file}. Then every row needs one.
+   */
+  public LocalJob addSource(long id, double weight, String topic) {
+    sourceHeader = "id\tweight\ttopic\n";
+    addSource(id, weight);
+    sourceLines.insert(sourceLines.length() - 1, "\t" + topic);
+    return this;
+  }
 
   /** Sets whether sources may be absent from the graph, like {@code --skip-missing-sources}. */
   public LocalJob setSkipMissingSources(boolean skip) {
@@ -184,16 +186,20 @@ public LocalJob addSource(long id, double weight, String topic) {
     storage.writeFile("mem:/values.txt", valueLines.toString().getBytes(UTF_8));
     JobSpec spec = JobSpec.newBuilder().setRun(run).setOutputLocation("mem:/output").build();
     ProgramClass programClass = ProgramClass.load(run.getProgram(), storage);
-GraphRequirements requirements = ChannelKinds.collectRequirements(programClass.createInstance().schema());
-if (requirements.getReadsSourceTopics()) {
-  List<String> topics = SourceTopics.readTopics(storage, run.getProgram(), requirements);
-  programClass = ProgramClass.load(run.getProgram().toBuilder().addAllSourceTopics(topics).build(), storage);
-  requirements = ChannelKinds.collectRequirements(programClass.createInstance().schema());
-}
+    GraphRequirements requirements =
+        ChannelKinds.collectRequirements(programClass.createInstance().schema());
+    if (requirements.getReadsSourceTopics()) {
+      List<String> topics = SourceTopics.readTopics(storage, run.getProgram(), requirements);
+      programClass =
+          ProgramClass.load(
+              run.getProgram().toBuilder().addAllSourceTopics(topics).build(), storage);
+      requirements = ChannelKinds.collectRequirements(programClass.createInstance().schema());
+    }
     TaskContext context =
         new TaskContext(
             storage,
-            spec, requirements,
+            spec,
+            requirements,
             JobLocations.forJob("mem:/cluster", "job", spec.getOutputLocation()),
             "attempt",
             1,

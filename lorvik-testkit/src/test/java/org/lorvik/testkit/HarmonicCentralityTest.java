@@ -1,19 +1,21 @@
 package org.lorvik.testkit;
 
-import org.jgrapht.traverse.BreadthFirstIterator;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Map;
+import java.util.Random;
+import org.jgrapht.Graph;
+import org.jgrapht.Graphs;
 import org.jgrapht.graph.DefaultEdge;
 import org.jgrapht.graph.DirectedPseudograph;
 import org.jgrapht.graph.EdgeReversedGraph;
-import org.jgrapht.Graph;
-import org.jgrapht.Graphs;
-import org.lorvik.algorithms.HarmonicCentrality;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
+import org.jgrapht.traverse.BreadthFirstIterator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.lorvik.algorithms.HarmonicCentrality;
+
 /** harmonic against breadth-first searches. */
 class HarmonicCentralityTest {
   private static final int VERTEX_COUNT = 600;
@@ -44,7 +46,8 @@ class HarmonicCentralityTest {
   @ParameterizedTest
   @ValueSource(ints = {16, 64, 1024})
   void estimatesAreCloseToExactValues(int registerCount) {
-    Map<Long, Double> estimates = job.setParameter("registers", registerCount).runJob().getDoubleValues();
+    Map<Long, Double> estimates =
+        job.setParameter("registers", registerCount).runJob().getDoubleValues();
 
     double errorSum = 0;
     double exactSum = 0;
@@ -59,14 +62,17 @@ class HarmonicCentralityTest {
 
   @Test
   void estimatesDependOnSeedButNotOnPartitionsOrCrashes() {
-    Map<Long, Double> expected = job.setParameter("registers", 128).assertDeterministic().getDoubleValues();
+    Map<Long, Double> expected =
+        job.setParameter("registers", 128).assertDeterministic().getDoubleValues();
 
-    assertThat(job.setPartitionCount(7).setClustered(true).runJob().getDoubleValues()).isEqualTo(expected);
+    assertThat(job.setPartitionCount(7).setClustered(true).runJob().getDoubleValues())
+        .isEqualTo(expected);
     assertThat(job.setSeed(1).runJob().getDoubleValues()).isNotEqualTo(expected);
   }
 
   @Test
   void registerCountMustBePowerOfTwo() {
-    assertThatThrownBy(job.setParameter("registers", 100)::runJob).hasMessageContaining("'registers' must be a power of 2");
+    assertThatThrownBy(job.setParameter("registers", 100)::runJob)
+        .hasMessageContaining("'registers' must be a power of 2");
   }
 }

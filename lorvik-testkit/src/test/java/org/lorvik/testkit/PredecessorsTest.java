@@ -1,19 +1,21 @@
 package org.lorvik.testkit;
 
-import org.lorvik.algorithms.Algorithms;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
-import net.jqwik.api.ForAll;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import net.jqwik.api.Property;
 import java.util.Random;
 import java.util.Set;
-import static org.assertj.core.api.Assertions.assertThat;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lorvik.algorithms.Algorithms;
+
 /** The column that sssp and bfs add for the parameter predecessors. */
 class PredecessorsTest {
   // 1e-20 vanishes in a sum with 1, and two of the largest weights overflow.
@@ -21,16 +23,23 @@ class PredecessorsTest {
 
   private record Edge(long source, long target, double weight) {}
 
-  private static List<Edge> createEdges(Random random, int vertexCount, int edgeCount, double... weights) {
+  private static List<Edge> createEdges(
+      Random random, int vertexCount, int edgeCount, double... weights) {
     List<Edge> edges = new ArrayList<>(List.of(new Edge(0, 1, 0)));
     while (edges.size() < edgeCount) {
-      edges.add(new Edge(random.nextInt(vertexCount), random.nextInt(vertexCount), weights[random.nextInt(weights.length)]));
+      edges.add(
+          new Edge(
+              random.nextInt(vertexCount),
+              random.nextInt(vertexCount),
+              weights[random.nextInt(weights.length)]));
     }
     return edges;
   }
 
   private static LocalJob createJob(String name, List<Edge> edges) {
-    LocalJob job = LocalJob.forProgram(Algorithms.findProgramClass(name).orElseThrow()).setParameter("source", "0,1");
+    LocalJob job =
+        LocalJob.forProgram(Algorithms.findProgramClass(name).orElseThrow())
+            .setParameter("source", "0,1");
     edges.forEach(edge -> job.addEdge(edge.source(), edge.target(), edge.weight()));
     return job;
   }
@@ -61,10 +70,15 @@ class PredecessorsTest {
       }
     }
     assertThat(predecessors).containsAllEntriesOf(smallestRisingIds);
-    distances.forEach((id, distance) -> {
-      assertThat(treeIds.contains(id)).as("vertex %d is in the tree", id).isEqualTo(distance < unreached);
-      assertThat(predecessors.get(id).equals(id)).as("vertex %d is its own predecessor", id).isEqualTo(id == 0 || id == 1 || distance == unreached);
-    });
+    distances.forEach(
+        (id, distance) -> {
+          assertThat(treeIds.contains(id))
+              .as("vertex %d is in the tree", id)
+              .isEqualTo(distance < unreached);
+          assertThat(predecessors.get(id).equals(id))
+              .as("vertex %d is its own predecessor", id)
+              .isEqualTo(id == 0 || id == 1 || distance == unreached);
+        });
   }
 
   @Property(tries = 20, seed = "7")
@@ -84,7 +98,8 @@ class PredecessorsTest {
   @ParameterizedTest
   @CsvSource({"sssp, 0", "sssp, 3", "bfs, 1"})
   void largeGraphHasShortestPathTree(String name, double weight) {
-    List<Edge> edges = createEdges(new Random(1), 100_000, 400_000, 0, weight, 2 * weight, 7 * weight);
+    List<Edge> edges =
+        createEdges(new Random(1), 100_000, 400_000, 0, weight, 2 * weight, 7 * weight);
     for (long step = 0, id = 1; step < 60; step++) {
       long next = step % 2 == 0 ? -1 - step : 200_000 + step;
       edges.add(new Edge(id, next, 1));

@@ -1,22 +1,28 @@
 package org.lorvik.testkit;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.lorvik.algorithms.PageRank;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.algorithms.PageRank;
+
 /** PageRank with a topic column in its source file. */
 class TopicRanksTest {
   private static LocalJob createJob(boolean isWeighted) {
     Random random = new Random(6);
-    LocalJob job = LocalJob.forProgram(PageRank.class).setParameter("iterations", 7).setParameter("weighted", isWeighted).setClustered(isWeighted);
+    LocalJob job =
+        LocalJob.forProgram(PageRank.class)
+            .setParameter("iterations", 7)
+            .setParameter("weighted", isWeighted)
+            .setClustered(isWeighted);
     for (int count = 0; count < 900; count++) {
       job.addEdge(count % 200, random.nextInt(1 + random.nextInt(250)), random.nextInt(3));
     }
@@ -34,20 +40,32 @@ class TopicRanksTest {
       int number = row % 12;
       String topic = topics.get(number % 3);
       job.addSource(number % 4 * 50, 1 + number, topic);
-      singleJobs.computeIfAbsent(topic, _ -> createJob(isWeighted)).addSource(number % 4 * 50, 1 + number);
+      singleJobs
+          .computeIfAbsent(topic, _ -> createJob(isWeighted))
+          .addSource(number % 4 * 50, 1 + number);
     }
 
     LocalResult result = job.assertDeterministic();
 
-    singleJobs.forEach((topic, single) -> assertThat(result.getDoubleValues(topic)).isEqualTo(single.runJob().getDoubleValues()));
+    singleJobs.forEach(
+        (topic, single) ->
+            assertThat(result.getDoubleValues(topic)).isEqualTo(single.runJob().getDoubleValues()));
     assertThat(result.getDoubleValues()).isEqualTo(result.getDoubleValues("7"));
     assertThat(result.getSummary()).containsEntry("topics", "7,arts and crafts,sports");
   }
 
   @Test
   void vertexValuesAreInitialRanksByTopic() {
-    LocalJob job = LocalJob.forProgram(PageRank.class).setParameter("iterations", 1).setParameter("damping", 0.5)
-        .addEdge(1, 2).addEdge(2, 1).addSource(1, 1, "a").addSource(2, 1, "b").addVertexValues(1, 3, 8).addVertexValues(2, 1, 0);
+    LocalJob job =
+        LocalJob.forProgram(PageRank.class)
+            .setParameter("iterations", 1)
+            .setParameter("damping", 0.5)
+            .addEdge(1, 2)
+            .addEdge(2, 1)
+            .addSource(1, 1, "a")
+            .addSource(2, 1, "b")
+            .addVertexValues(1, 3, 8)
+            .addVertexValues(2, 1, 0);
 
     LocalResult result = job.runJob();
 
@@ -56,16 +74,23 @@ class TopicRanksTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', value = {
-    "999 | 1 | b | none of the ids in the topic 'b' of mem:/sources.txt is in the graph",
-    "2 | 0 | b | the topic 'b' of mem:/sources.txt must sum to between",
-    "1 | 2 | a | has different weights for the id '1'",
-    "2 | 1 | A | several output columns are named 'a'",
-    "2 | 1 | b.c | output column 'b.c' must have only letters",
-    "2 | -1 | b | line 3"
-  })
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "999 | 1 | b | none of the ids in the topic 'b' of mem:/sources.txt is in the graph",
+        "2 | 0 | b | the topic 'b' of mem:/sources.txt must sum to between",
+        "1 | 2 | a | has different weights for the id '1'",
+        "2 | 1 | A | several output columns are named 'a'",
+        "2 | 1 | b.c | output column 'b.c' must have only letters",
+        "2 | -1 | b | line 3"
+      })
   void invalidRowFailsJob(long id, double weight, String topic, String expectedText) {
-    LocalJob job = createJob(false).setSkipMissingSources(true).addSource(1, 1, "a").addSource(id, weight, topic);
+    LocalJob job =
+        createJob(false)
+            .setSkipMissingSources(true)
+            .addSource(1, 1, "a")
+            .addSource(id, weight, topic);
 
     assertThatThrownBy(job::runJob).hasMessageContaining(expectedText);
   }

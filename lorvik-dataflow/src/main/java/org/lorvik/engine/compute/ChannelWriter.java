@@ -71,7 +71,7 @@ final class ChannelWriter {
     }
     digest = Digests.addToHash(digest, bits + vertex);
 
-if (isFirstSenderWithoutEdges(vertex, outDegree)) {
+    if (isFirstSenderWithoutEdges(vertex, outDegree)) {
       return;
     }
     if (senders != null) {
@@ -119,20 +119,21 @@ if (isFirstSenderWithoutEdges(vertex, outDegree)) {
     return true;
   }
 
-/** Like {@link #sendToNeighbors}, on a vector channel. It may overwrite {@code words}. */
-void sendVector(int vertex, int outDegree, long[] words) {
-  if (outDegree == 0 && usesOnlyOutEdges) {
-    return;
+  /** Like {@link #sendToNeighbors}, on a vector channel. It may overwrite {@code words}. */
+  void sendVector(int vertex, int outDegree, long[] words) {
+    if (outDegree == 0 && usesOnlyOutEdges) {
+      return;
+    }
+    DoubleBinaryOperator function = sourceFunction;
+    for (int index = 0; function != null && index < words.length; index++) {
+      words[index] = channel.applyFunction(function, words[index], 1);
+    }
+    digest = Digests.addToHash(digest, Digests.foldWords(words) + vertex);
+    if (!isFirstSenderWithoutEdges(vertex, outDegree)
+        && outbox.addVector(threadIndex, vertex, words)) {
+      frontierSize += outDegree + 1L;
+    }
   }
-  DoubleBinaryOperator function = sourceFunction;
-  for (int index = 0; function != null && index < words.length; index++) {
-    words[index] = channel.applyFunction(function, words[index], 1);
-  }
-  digest = Digests.addToHash(digest, Digests.foldWords(words) + vertex);
-  if (!isFirstSenderWithoutEdges(vertex, outDegree) && outbox.addVector(threadIndex, vertex, words)) {
-    frontierSize += outDegree + 1L;
-  }
-}
 
   void sendEagerly(int vertex, int outDegree, long value, EagerQueue queue) {
     DoubleBinaryOperator function = sourceFunction;
@@ -160,10 +161,13 @@ void sendVector(int vertex, int outDegree, long[] words) {
     return outbox.finishSuperstep(frontierSize, digest);
   }
 
-/** Only a sender with an edge may be the first, since a non-empty outbox continues the job. */
-private boolean isFirstSenderWithoutEdges(int vertex, int outDegree) {
-  return checksInEdges && frontierSize == 0 && (outDegree == 0 || !usesOutEdges) && !outbox.topology.hasInEdges(vertex);
-}
+  /** Only a sender with an edge may be the first, since a non-empty outbox continues the job. */
+  private boolean isFirstSenderWithoutEdges(int vertex, int outDegree) {
+    return checksInEdges
+        && frontierSize == 0
+        && (outDegree == 0 || !usesOutEdges)
+        && !outbox.topology.hasInEdges(vertex);
+  }
 
   private boolean isUnstorable(long bits) {
     return bits == absentBits || (needsPositiveValues && (bits <= 0 || bits > Integer.MAX_VALUE));

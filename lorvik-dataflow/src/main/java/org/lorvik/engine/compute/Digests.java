@@ -12,14 +12,14 @@ public final class Digests {
     return (Long.rotateLeft(hash, 23) + value + 1) * SplitMix.INCREMENT;
   }
 
-/** Returns one value that depends on every word and on their order. */
-static long foldWords(long[] words) {
-  long value = 0;
-  for (long word : words) {
-    value = Long.rotateLeft(value, 7) + word;
+  /** Returns one value that depends on every word and on their order. */
+  static long foldWords(long[] words) {
+    long value = 0;
+    for (long word : words) {
+      value = Long.rotateLeft(value, 7) + word;
+    }
+    return value;
   }
-  return value;
-}
 
   /** Returns the hash of one sendToNeighbors call for each of the int64 {@code values}. */
   public static long hashColumn(long values, int vertexCount) {

@@ -89,10 +89,10 @@ public class Outbox {
     throw spec.createException("has no direction");
   }
 
-/** Takes a vector of sendToNeighbors. Returns false if it became point-to-point messages. */
-protected boolean addVector(int threadIndex, int vertex, long[] words) {
-  throw spec.createException("does not carry vectors");
-}
+  /** Takes a vector of sendToNeighbors. Returns false if it became point-to-point messages. */
+  protected boolean addVector(int threadIndex, int vertex, long[] words) {
+    throw spec.createException("does not carry vectors");
+  }
 
   /** Returns how many point-to-point messages stand for given bits, or null if always one. */
   protected @Nullable LongToIntFunction getCopyCounter() {

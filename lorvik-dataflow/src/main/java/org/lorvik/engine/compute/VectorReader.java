@@ -1,46 +1,51 @@
 package org.lorvik.engine.compute;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import org.lorvik.engine.memory.NativeMemory;
-import org.lorvik.engine.program.Reducer;
-import org.lorvik.engine.memory.ScratchBuffer;
-import java.lang.invoke.VarHandle;
-import org.lorvik.api.VectorWidths;
-import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.getDouble;
-/** Holds one combined vector per vertex, and converts between a program's arrays and int64 words. */
-public abstract class VectorReader extends ChannelReader {
-/** The space that {@link #alignToCacheLine} may skip. */
-public static final int ALIGNMENT_WORD_COUNT = 8;
+import static org.lorvik.engine.memory.NativeMemory.getLong;
 
-  private static final VarHandle WORD_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import org.lorvik.api.VectorWidths;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.memory.ScratchBuffer;
+import org.lorvik.engine.program.Reducer;
+
+/**
+ * Holds one combined vector per vertex, and converts between a program's arrays and int64 words.
+ */
+public abstract class VectorReader extends ChannelReader {
+  /** The space that {@link #alignToCacheLine} may skip. */
+  public static final int ALIGNMENT_WORD_COUNT = 8;
+
+  private static final VarHandle WORD_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   protected final int wordCount;
 
   /** The vectors by vertex. Only those of the vertices in {@link #receivedBits} are defined. */
   protected long results;
 
- private long identity;
+  private long identity;
 
   // Adding 0.0 turns a sum's -0.0 into its identity. Adding -0.0 changes nothing.
   private final double zero;
   private final long[] words;
- private final ScratchBuffer resultScratch = new ScratchBuffer();
+  private final ScratchBuffer resultScratch = new ScratchBuffer();
 
   protected VectorReader(BoundChannel channel) {
     super(channel);
     this.wordCount = channel.getSpec().vectorWordCount();
-    
+
     this.zero = channel.getReducer() == Reducer.DOUBLE_SUM ? 0.0 : -0.0;
     this.words = new long[wordCount];
   }
 
-/** A vector that straddles two cache lines would cost two misses. */
-public static long alignToCacheLine(long address) {
-  long lineBytes = ALIGNMENT_WORD_COUNT * Long.BYTES;
-  return (address + lineBytes - 1) & -lineBytes;
-}
+  /** A vector that straddles two cache lines would cost two misses. */
+  public static long alignToCacheLine(long address) {
+    long lineBytes = ALIGNMENT_WORD_COUNT * Long.BYTES;
+    return (address + lineBytes - 1) & -lineBytes;
+  }
 
   @Override
   protected final void activateReceivers(Partition partition, boolean isDense) {
@@ -53,14 +58,19 @@ public static long alignToCacheLine(long address) {
     return false;
   }
 
-@Override
-public void close() { super.close(); resultScratch.close(); }
+  @Override
+  public void close() {
+    super.close();
+    resultScratch.close();
+  }
 
-protected final void reserveResults(int vertexCount) {
-  results = alignToCacheLine(resultScratch.reserveLongs((vertexCount + 1L) * wordCount + ALIGNMENT_WORD_COUNT));
-  identity = getResultAddress(vertexCount);
-  NativeMemory.fillLongs(identity, wordCount, channel.getReducer().getIdentityBits());
-}
+  protected final void reserveResults(int vertexCount) {
+    results =
+        alignToCacheLine(
+            resultScratch.reserveLongs((vertexCount + 1L) * wordCount + ALIGNMENT_WORD_COUNT));
+    identity = getResultAddress(vertexCount);
+    NativeMemory.fillLongs(identity, wordCount, channel.getReducer().getIdentityBits());
+  }
 
   protected final long getResultAddress(int vertex) {
     return results + (long) vertex * wordCount * Long.BYTES;
@@ -114,6 +124,6 @@ protected final void reserveResults(int vertexCount) {
   }
 
   private long findResult(int vertex) {
-  return hasPointToPointMessage(vertex) ? getResultAddress(vertex) : identity;
-}
+    return hasPointToPointMessage(vertex) ? getResultAddress(vertex) : identity;
+  }
 }

@@ -1,8 +1,5 @@
 package org.lorvik.engine.compute;
 
-import org.lorvik.api.ByteVectorChannel;
-import org.lorvik.api.DoubleVectorChannel;
-import org.lorvik.api.LongVectorChannel;
 import static java.lang.Double.doubleToLongBits;
 import static java.lang.Double.doubleToRawLongBits;
 
@@ -11,6 +8,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.api.ByteVectorChannel;
 import org.lorvik.api.BytesChannel;
 import org.lorvik.api.BytesMessages;
 import org.lorvik.api.BytesProperty;
@@ -19,10 +17,12 @@ import org.lorvik.api.DoubleAggregator;
 import org.lorvik.api.DoubleChannel;
 import org.lorvik.api.DoubleMessages;
 import org.lorvik.api.DoubleProperty;
+import org.lorvik.api.DoubleVectorChannel;
 import org.lorvik.api.LongAggregator;
 import org.lorvik.api.LongChannel;
 import org.lorvik.api.LongMessages;
 import org.lorvik.api.LongProperty;
+import org.lorvik.api.LongVectorChannel;
 import org.lorvik.api.Vertex;
 import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.graph.Adjacency;
@@ -242,20 +242,20 @@ final class VertexCursor extends SuperstepValues implements Vertex {
         : reader.getReducedLong(vertex);
   }
 
-@Override
-public void readCombinedMessage(DoubleVectorChannel channel, double[] target) {
-  ((VectorReader) readers[channel.index()]).readVector(vertex, target);
-}
+  @Override
+  public void readCombinedMessage(DoubleVectorChannel channel, double[] target) {
+    ((VectorReader) readers[channel.index()]).readVector(vertex, target);
+  }
 
-@Override
-public void readCombinedMessage(LongVectorChannel channel, long[] target) {
-  ((VectorReader) readers[channel.index()]).readVector(vertex, target);
-}
+  @Override
+  public void readCombinedMessage(LongVectorChannel channel, long[] target) {
+    ((VectorReader) readers[channel.index()]).readVector(vertex, target);
+  }
 
-@Override
-public void readCombinedMessage(ByteVectorChannel channel, byte[] target) {
-  ((VectorReader) readers[channel.index()]).readVector(vertex, target);
-}
+  @Override
+  public void readCombinedMessage(ByteVectorChannel channel, byte[] target) {
+    ((VectorReader) readers[channel.index()]).readVector(vertex, target);
+  }
 
   @Override
   public DoubleMessages getMessages(DoubleChannel channel) {
@@ -319,20 +319,20 @@ public void readCombinedMessage(ByteVectorChannel channel, byte[] target) {
     }
   }
 
-@Override
-public void sendToNeighbors(DoubleVectorChannel channel, double[] value) {
-  sendVector(channel.index(), ((VectorReader) readers[channel.index()]).convertToWords(value));
-}
+  @Override
+  public void sendToNeighbors(DoubleVectorChannel channel, double[] value) {
+    sendVector(channel.index(), ((VectorReader) readers[channel.index()]).convertToWords(value));
+  }
 
-@Override
-public void sendToNeighbors(LongVectorChannel channel, long[] value) {
-  sendVector(channel.index(), ((VectorReader) readers[channel.index()]).convertToWords(value));
-}
+  @Override
+  public void sendToNeighbors(LongVectorChannel channel, long[] value) {
+    sendVector(channel.index(), ((VectorReader) readers[channel.index()]).convertToWords(value));
+  }
 
-@Override
-public void sendToNeighbors(ByteVectorChannel channel, byte[] value) {
-  sendVector(channel.index(), ((VectorReader) readers[channel.index()]).convertToWords(value));
-}
+  @Override
+  public void sendToNeighbors(ByteVectorChannel channel, byte[] value) {
+    sendVector(channel.index(), ((VectorReader) readers[channel.index()]).convertToWords(value));
+  }
 
   @Override
   public void sendToNeighborsEagerly(DoubleChannel channel, double value) {
@@ -440,9 +440,14 @@ public void sendToNeighbors(ByteVectorChannel channel, byte[] value) {
     NativeMemory.fillLongs(activeBits, partition.getWordCount(), 0);
   }
 
-private void sendVector(int channel, long[] words) {
-try { writers[channel].sendVector(vertex, getOutDegree(), words); } catch (Throwable failure) { recordFailure(failure); throw failure; }
-}
+  private void sendVector(int channel, long[] words) {
+    try {
+      writers[channel].sendVector(vertex, getOutDegree(), words);
+    } catch (Throwable failure) {
+      recordFailure(failure);
+      throw failure;
+    }
+  }
 
   private void sendEagerly(int channel, long bits) {
     try {

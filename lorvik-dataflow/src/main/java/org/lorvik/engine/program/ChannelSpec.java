@@ -1,11 +1,11 @@
 package org.lorvik.engine.program;
 
-import org.lorvik.api.VectorWidths;
 import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.api.ChannelOptions;
 import org.lorvik.api.Combiner;
 import org.lorvik.api.Direction;
+import org.lorvik.api.VectorWidths;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.proto.EdgeDirection;
@@ -27,17 +27,34 @@ public record ChannelSpec(
     boolean alwaysDense,
     boolean carriesBytes,
     int property,
-    int roundedBitCount, int vectorWordCount) {
+    int roundedBitCount,
+    int vectorWordCount) {
   // Arbitrary. A program that sends these bits only takes the point-to-point path.
   public static final long UNCOMBINED_ABSENT_BITS = 0xFFF7_4C6F_7276_696BL;
 
   private static final int NO_PROPERTY = -1;
 
-/** Creates the spec of a channel without vectors. */
-public ChannelSpec(String name, @Nullable Reducer reducer, @Nullable LayoutKey edges, @Nullable DoubleBinaryOperator edgeFunction,
- boolean alwaysDense, boolean carriesBytes, int property, int roundedBitCount) {
- this(name, reducer, edges, edgeFunction, alwaysDense, carriesBytes, property, roundedBitCount, 0);
-}
+  /** Creates the spec of a channel without vectors. */
+  public ChannelSpec(
+      String name,
+      @Nullable Reducer reducer,
+      @Nullable LayoutKey edges,
+      @Nullable DoubleBinaryOperator edgeFunction,
+      boolean alwaysDense,
+      boolean carriesBytes,
+      int property,
+      int roundedBitCount) {
+    this(
+        name,
+        reducer,
+        edges,
+        edgeFunction,
+        alwaysDense,
+        carriesBytes,
+        property,
+        roundedBitCount,
+        0);
+  }
 
   static ChannelSpec forLabels(String name, Direction direction, int property) {
     ChannelOptions options = ChannelOptions.toNeighbors(direction).withMostFrequentValue();
@@ -76,17 +93,26 @@ public ChannelSpec(String name, @Nullable Reducer reducer, @Nullable LayoutKey e
     return channel;
   }
 
-/** {@code elementType} is {@code double}, {@code long} or {@code byte}. */
-static ChannelSpec forVectors(String name, ChannelOptions options, Class<?> elementType, int width) {
-  ChannelSpec element = forNumbers(name, options, elementType == double.class);
-  Combiner combiner = options.combiner();
-  if (combiner == null || options.direction() == null) {
-    throw element.createException("carries vectors, so it needs a direction and a combiner");
+  /** {@code elementType} is {@code double}, {@code long} or {@code byte}. */
+  static ChannelSpec forVectors(
+      String name, ChannelOptions options, Class<?> elementType, int width) {
+    ChannelSpec element = forNumbers(name, options, elementType == double.class);
+    Combiner combiner = options.combiner();
+    if (combiner == null || options.direction() == null) {
+      throw element.createException("carries vectors, so it needs a direction and a combiner");
+    }
+    boolean isByte = elementType == byte.class;
+    return new ChannelSpec(
+        name,
+        isByte ? Reducer.forBytes(combiner) : element.reducer,
+        element.edges,
+        element.edgeFunction,
+        element.alwaysDense,
+        false,
+        NO_PROPERTY,
+        element.roundedBitCount,
+        VectorWidths.countWords(name, width, isByte ? Byte.BYTES : Long.BYTES));
   }
-  boolean isByte = elementType == byte.class;
-  return new ChannelSpec(name, isByte ? Reducer.forBytes(combiner) : element.reducer, element.edges, element.edgeFunction,
-     element.alwaysDense, false, NO_PROPERTY, element.roundedBitCount, VectorWidths.countWords(name, width, isByte ? Byte.BYTES : Long.BYTES));
-}
 
   static ChannelSpec forBytes(String name, ChannelOptions options) {
     ChannelSpec channel =

@@ -1,32 +1,32 @@
 package org.lorvik.engine.program;
 
-import org.lorvik.engine.proto.SourceTopic;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Objects;
-import java.util.regex.Pattern;
-import java.util.SortedMap;
-import org.lorvik.api.VertexBatch;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.lorvik.api.LongProperty;
 import org.lorvik.api.SourceSet;
 import org.lorvik.api.Vertex;
+import org.lorvik.api.VertexBatch;
 import org.lorvik.engine.graph.SourceColumn;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.InputColumn;
 import org.lorvik.engine.proto.ProgramSpec;
+import org.lorvik.engine.proto.SourceTopic;
 
 /** A program's numeric properties, and which of them tables set and the output shows. */
 public final class ProgramColumns {
   private static final int MAX_COLUMN_COUNT = 64;
-private static final Pattern OUTPUT_NAME = Pattern.compile("(?U)\\w([\\w -]*\\w)?");
+  private static final Pattern OUTPUT_NAME = Pattern.compile("(?U)\\w([\\w -]*\\w)?");
 
   /** How a property's values are read and written. */
   public enum Type {
@@ -43,11 +43,12 @@ private static final Pattern OUTPUT_NAME = Pattern.compile("(?U)\\w([\\w -]*\\w)
   private final List<Column> outputColumns = new ArrayList<>();
   private final List<Column> inputColumns = new ArrayList<>();
   private final FileSources fileSources = new FileSources();
-private final SortedMap<String, FileSources> topicSources = new TreeMap<>();
+  private final SortedMap<String, FileSources> topicSources = new TreeMap<>();
   private boolean readsSourceFile;
 
   ProgramColumns(ProgramSpec spec) {
-    this.spec = spec; spec.getSourceTopicsList().forEach(name -> topicSources.put(name, new FileSources()));
+    this.spec = spec;
+    spec.getSourceTopicsList().forEach(name -> topicSources.put(name, new FileSources()));
   }
 
   /** Returns the output's columns after the id. The first property is the first of them. */
@@ -59,7 +60,9 @@ private final SortedMap<String, FileSources> topicSources = new TreeMap<>();
   public Map<String, List<Integer>> listTableProperties() {
     Map<String, List<Integer>> tables = new TreeMap<>();
     if (hasSourceFile()) {
-      tables.put(StoredGraph.SOURCES_NAME, fileSources.properties.stream().map(LongProperty::index).toList());
+      tables.put(
+          StoredGraph.SOURCES_NAME,
+          fileSources.properties.stream().map(LongProperty::index).toList());
     }
     if (hasVertexValues()) {
       tables.put(
@@ -91,7 +94,8 @@ private final SortedMap<String, FileSources> topicSources = new TreeMap<>();
         throw new IllegalArgumentException(
             "the name of output column '"
                 + column.name
-                + "' must have only letters, digits, '_', and inner spaces or '-', and must not be 'id'");
+                + "' must have only letters, digits, '_', and inner spaces or '-', and must not be"
+                + " 'id'");
       }
     }
   }
@@ -123,10 +127,10 @@ private final SortedMap<String, FileSources> topicSources = new TreeMap<>();
     return hasSourceFile() ? Optional.of(fileSources) : Optional.empty();
   }
 
-SortedMap<String, SourceSet> readSourceTopics() {
-  readsSourceFile = true;
-  return Collections.unmodifiableSortedMap(topicSources);
-}
+  SortedMap<String, SourceSet> readSourceTopics() {
+    readsSourceFile = true;
+    return Collections.unmodifiableSortedMap(topicSources);
+  }
 
   boolean needsSourceCount() {
     return hasSourceFile() && fileSources.size == 0;
@@ -135,11 +139,11 @@ SortedMap<String, SourceSet> readSourceTopics() {
   void setSourceTotals(GraphDescriptor graph) {
     fileSources.size = graph.getSourceCount();
     fileSources.totalWeight = graph.getSourceWeightSum();
-for (SourceTopic topic : graph.getSourceTopicsList()) {
-  FileSources sources = Objects.requireNonNull(topicSources.get(topic.getName()));
-  sources.size = topic.getSourceCount();
-  sources.totalWeight = topic.getWeightSum();
-}
+    for (SourceTopic topic : graph.getSourceTopicsList()) {
+      FileSources sources = Objects.requireNonNull(topicSources.get(topic.getName()));
+      sources.size = topic.getSourceCount();
+      sources.totalWeight = topic.getWeightSum();
+    }
   }
 
   /** Refuses a table that the program does not read, and adds the property of the source file. */
@@ -157,10 +161,12 @@ for (SourceTopic topic : graph.getSourceTopicsList()) {
               + " does not read vertex values; see Schema.addInputColumn");
     }
     if (hasSourceFile()) {
-  Collection<FileSources> sets = topicSources.isEmpty() ? List.of(fileSources) : topicSources.values();
-  sets.forEach(set -> set.properties = List.of(new LongProperty(addProperty("is_source", Type.LONG))));
-  fileSources.properties = sets.stream().map(set -> set.properties.getFirst()).toList();
-}
+      Collection<FileSources> sets =
+          topicSources.isEmpty() ? List.of(fileSources) : topicSources.values();
+      sets.forEach(
+          set -> set.properties = List.of(new LongProperty(addProperty("is_source", Type.LONG))));
+      fileSources.properties = sets.stream().map(set -> set.properties.getFirst()).toList();
+    }
   }
 
   boolean hasSourceFile() {
@@ -182,28 +188,35 @@ for (SourceTopic topic : graph.getSourceTopicsList()) {
   /** Reads a {@link SourceColumn} per topic, so no process holds the whole set. */
   private static final class FileSources implements SourceSet {
     private List<LongProperty> properties = List.of();
-private long[] words = new long[0];
+    private long[] words = new long[0];
     private long size;
     private double totalWeight;
 
     @Override
     public double getWeight(Vertex vertex) {
       double weight = 0;
-for (LongProperty property : properties) { weight += SourceColumn.decodeWeight(vertex.getValue(property)); }
-return weight; }
-
-@Override
-public void readWeights(VertexBatch batch, double[] target) {
-  int count = batch.getVertexCount();
-  if (words.length == 0) { words = new long[VertexBatch.MAX_VERTEX_COUNT]; }
-  Arrays.fill(target, 0, count, 0);
-  for (LongProperty property : properties) {
-    batch.readValues(property, words);
-    for (int index = 0; index < count; index++) {
-      if (words[index] != 0) { target[index] += SourceColumn.decodeWeight(words[index]); }
+      for (LongProperty property : properties) {
+        weight += SourceColumn.decodeWeight(vertex.getValue(property));
+      }
+      return weight;
     }
-  }
-}
+
+    @Override
+    public void readWeights(VertexBatch batch, double[] target) {
+      int count = batch.getVertexCount();
+      if (words.length == 0) {
+        words = new long[VertexBatch.MAX_VERTEX_COUNT];
+      }
+      Arrays.fill(target, 0, count, 0);
+      for (LongProperty property : properties) {
+        batch.readValues(property, words);
+        for (int index = 0; index < count; index++) {
+          if (words[index] != 0) {
+            target[index] += SourceColumn.decodeWeight(words[index]);
+          }
+        }
+      }
+    }
 
     @Override
     public double getTotalWeight() {
@@ -212,8 +225,12 @@ public void readWeights(VertexBatch batch, double[] target) {
 
     @Override
     public boolean containsVertex(Vertex vertex) {
-      for (LongProperty property : properties) { if (vertex.getValue(property) != 0) { return true; } }
-return false;
+      for (LongProperty property : properties) {
+        if (vertex.getValue(property) != 0) {
+          return true;
+        }
+      }
+      return false;
     }
 
     @Override

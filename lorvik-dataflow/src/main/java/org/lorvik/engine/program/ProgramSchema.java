@@ -1,9 +1,5 @@
 package org.lorvik.engine.program;
 
-import org.lorvik.api.ByteVectorChannel;
-import org.lorvik.api.DoubleVectorChannel;
-import org.lorvik.api.LongVectorChannel;
-import java.util.SortedMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
@@ -12,6 +8,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import org.lorvik.api.ByteVectorChannel;
 import org.lorvik.api.BytesChannel;
 import org.lorvik.api.BytesProperty;
 import org.lorvik.api.ChannelOptions;
@@ -21,10 +19,12 @@ import org.lorvik.api.DoubleAggregator;
 import org.lorvik.api.DoubleChannel;
 import org.lorvik.api.DoubleGlobal;
 import org.lorvik.api.DoubleProperty;
+import org.lorvik.api.DoubleVectorChannel;
 import org.lorvik.api.LongAggregator;
 import org.lorvik.api.LongChannel;
 import org.lorvik.api.LongGlobal;
 import org.lorvik.api.LongProperty;
+import org.lorvik.api.LongVectorChannel;
 import org.lorvik.api.NumberArray;
 import org.lorvik.api.PartitionArray;
 import org.lorvik.api.PartitionChannel;
@@ -117,21 +117,24 @@ public final class ProgramSchema implements Schema {
                 name, direction, Objects.checkIndex(label.index(), columns.getPropertyCount()))));
   }
 
+  @Override
+  public DoubleVectorChannel addDoubleVectorChannel(
+      String name, int width, ChannelOptions options) {
+    return new DoubleVectorChannel(
+        addChannel(ChannelSpec.forVectors(name, options, double.class, width)));
+  }
 
-@Override
-public DoubleVectorChannel addDoubleVectorChannel(String name, int width, ChannelOptions options) {
-  return new DoubleVectorChannel(addChannel(ChannelSpec.forVectors(name, options, double.class, width)));
-}
+  @Override
+  public LongVectorChannel addLongVectorChannel(String name, int width, ChannelOptions options) {
+    return new LongVectorChannel(
+        addChannel(ChannelSpec.forVectors(name, options, long.class, width)));
+  }
 
-@Override
-public LongVectorChannel addLongVectorChannel(String name, int width, ChannelOptions options) {
-  return new LongVectorChannel(addChannel(ChannelSpec.forVectors(name, options, long.class, width)));
-}
-
-@Override
-public ByteVectorChannel addByteVectorChannel(String name, int width, ChannelOptions options) {
-  return new ByteVectorChannel(addChannel(ChannelSpec.forVectors(name, options, byte.class, width)));
-}
+  @Override
+  public ByteVectorChannel addByteVectorChannel(String name, int width, ChannelOptions options) {
+    return new ByteVectorChannel(
+        addChannel(ChannelSpec.forVectors(name, options, byte.class, width)));
+  }
 
   @Override
   public BytesChannel addBytesChannel(String name, ChannelOptions options) {
@@ -273,13 +276,16 @@ public ByteVectorChannel addByteVectorChannel(String name, int width, ChannelOpt
     requirements.setSourceWeights(true);
   }
 
-@Override
-public SortedMap<String, SourceSet> readSourceTopics() {
-  checkOpen("readSourceTopics");
-  SortedMap<String, SourceSet> topics = columns.readSourceTopics();
-  requirements.setReadsSourceTopics(columns.hasSourceFile()).clearSourceTopics().addAllSourceTopics(topics.keySet());
-  return topics;
-}
+  @Override
+  public SortedMap<String, SourceSet> readSourceTopics() {
+    checkOpen("readSourceTopics");
+    SortedMap<String, SourceSet> topics = columns.readSourceTopics();
+    requirements
+        .setReadsSourceTopics(columns.hasSourceFile())
+        .clearSourceTopics()
+        .addAllSourceTopics(topics.keySet());
+    return topics;
+  }
 
   @Override
   public boolean hasVertexValues() {

@@ -1,6 +1,5 @@
 package org.lorvik.engine.shard;
 
-import org.lorvik.engine.proto.SourceTopic;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -30,6 +29,7 @@ import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.ProgramSpec;
 import org.lorvik.engine.proto.RunSpec;
 import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.engine.proto.SourceTopic;
 import org.lorvik.storage.RetainedHeap;
 import org.lorvik.storage.Storage;
 
@@ -73,7 +73,8 @@ final class JobContext implements AutoCloseable {
     this.retryPolicy = resources.retryPolicy();
     this.hasJobEnded = resources.hasJobEnded();
     GraphDescriptor descriptor = GraphDescriptor.parseFrom(configuration.getGraphDescriptor());
-this.readConcurrency = descriptor.getManifestsList().stream()
+    this.readConcurrency =
+        descriptor.getManifestsList().stream()
             .mapToInt(manifest -> storage.getRequestConcurrency(manifest.getDataDirectory()))
             .max()
             .orElseThrow();
@@ -83,8 +84,11 @@ this.readConcurrency = descriptor.getManifestsList().stream()
         StoredGraph.open(
             storage, resources.sections(), bufferManager, configuration.getGraphDescriptor());
     this.readThreadCount = chooseReadThreadCount();
-    ProgramSpec spec = configuration.getRun().getProgram().toBuilder()
- .addAllSourceTopics(descriptor.getSourceTopicsList().stream().map(SourceTopic::getName).toList()).build();
+    ProgramSpec spec =
+        configuration.getRun().getProgram().toBuilder()
+            .addAllSourceTopics(
+                descriptor.getSourceTopicsList().stream().map(SourceTopic::getName).toList())
+            .build();
     this.programClass = resources.programLoader().loadProgram(spec, storage);
     programClass.abortOnJobEnd(hasJobEnded);
     List<ProgramClass.Instance> instances =

@@ -30,6 +30,7 @@ import org.lorvik.engine.preparation.read.InputSplits;
 import org.lorvik.engine.preparation.read.InputStage;
 import org.lorvik.engine.preparation.read.StringRowStage;
 import org.lorvik.engine.preparation.table.JoinedTable;
+import org.lorvik.engine.preparation.table.SourceTopics;
 import org.lorvik.engine.preparation.table.TableInputStage;
 import org.lorvik.engine.preparation.table.TableJoinStage;
 import org.lorvik.engine.preparation.table.TableMatchStage;
@@ -86,7 +87,10 @@ public final class GraphPreparation implements StageRunner {
   @Override
   public StagePlan planNextStage(TaskContext context, Stage finishedStage, List<ByteString> results)
       throws IOException {
-    return translateExceptions(() -> planStage(context, finishedStage, results));
+    return translateExceptions(
+        () ->
+            SourceTopics.addTopics(
+                context, finishedStage, planStage(context, finishedStage, results)));
   }
 
   private static StagePlan planStage(

@@ -96,7 +96,9 @@ final class JobSpecParser {
   }
 
   private static void normalizeTables(ProgramSpec.Builder program) {
-checkCondition(program.getSourceTopicsCount() == 0, "source_topics cannot be set; the topics are those of source_file");
+    checkCondition(
+        program.getSourceTopicsCount() == 0,
+        "source_topics cannot be set; the topics are those of source_file");
     checkOptions(() -> VertexTableInput.checkOptions(program.getSourceFile().getOptionsMap()));
     checkOptions(() -> VertexTableInput.checkOptions(program.getVertexValues().getOptionsMap()));
     if (program.hasSourceFile()) {

@@ -1,9 +1,5 @@
 package org.lorvik.testing.simulator;
 
-import org.lorvik.api.ByteVectorChannel;
-import org.lorvik.api.DoubleVectorChannel;
-import org.lorvik.api.LongVectorChannel;
-import java.util.SortedMap;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -15,9 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.lorvik.api.ByteVectorChannel;
 import org.lorvik.api.BytesChannel;
 import org.lorvik.api.BytesMessages;
 import org.lorvik.api.BytesProperty;
@@ -30,12 +28,14 @@ import org.lorvik.api.DoubleChannel;
 import org.lorvik.api.DoubleGlobal;
 import org.lorvik.api.DoubleMessages;
 import org.lorvik.api.DoubleProperty;
+import org.lorvik.api.DoubleVectorChannel;
 import org.lorvik.api.GraphPartition;
 import org.lorvik.api.LongAggregator;
 import org.lorvik.api.LongChannel;
 import org.lorvik.api.LongGlobal;
 import org.lorvik.api.LongMessages;
 import org.lorvik.api.LongProperty;
+import org.lorvik.api.LongVectorChannel;
 import org.lorvik.api.Master;
 import org.lorvik.api.NumberArray;
 import org.lorvik.api.Parameters;
@@ -469,20 +469,26 @@ final class NaiveModel implements Schema, Vertex, Master {
     addNeighborMessages(channel.index(), value);
   }
 
-@Override
-public void sendToNeighbors(DoubleVectorChannel channel, double[] value) {
-  for (int index = 0; index < value.length; index++) { addNeighborMessages(channel.index() + index, value[index]); }
-}
+  @Override
+  public void sendToNeighbors(DoubleVectorChannel channel, double[] value) {
+    for (int index = 0; index < value.length; index++) {
+      addNeighborMessages(channel.index() + index, value[index]);
+    }
+  }
 
-@Override
-public void sendToNeighbors(LongVectorChannel channel, long[] value) {
-  for (int index = 0; index < value.length; index++) { addNeighborMessages(channel.index() + index, value[index]); }
-}
+  @Override
+  public void sendToNeighbors(LongVectorChannel channel, long[] value) {
+    for (int index = 0; index < value.length; index++) {
+      addNeighborMessages(channel.index() + index, value[index]);
+    }
+  }
 
-@Override
-public void sendToNeighbors(ByteVectorChannel channel, byte[] value) {
-  for (int index = 0; index < value.length; index++) { addNeighborMessages(channel.index() + index, value[index]); }
-}
+  @Override
+  public void sendToNeighbors(ByteVectorChannel channel, byte[] value) {
+    for (int index = 0; index < value.length; index++) {
+      addNeighborMessages(channel.index() + index, value[index]);
+    }
+  }
 
   @Override
   public void sendAlongEdge(DoubleChannel channel, int edgeIndex, double value) {
@@ -564,45 +570,55 @@ public void sendToNeighbors(ByteVectorChannel channel, byte[] value) {
     addMessage(channel.index(), targetId, encodeBytes(value));
   }
 
-@Override
-public DoubleVectorChannel addDoubleVectorChannel(String name, int width, ChannelOptions options) {
-  return new DoubleVectorChannel(addElementChannels(width, options));
-}
+  @Override
+  public DoubleVectorChannel addDoubleVectorChannel(
+      String name, int width, ChannelOptions options) {
+    return new DoubleVectorChannel(addElementChannels(width, options));
+  }
 
-@Override
-public LongVectorChannel addLongVectorChannel(String name, int width, ChannelOptions options) {
-  return new LongVectorChannel(addElementChannels(width, options));
-}
+  @Override
+  public LongVectorChannel addLongVectorChannel(String name, int width, ChannelOptions options) {
+    return new LongVectorChannel(addElementChannels(width, options));
+  }
 
-@Override
-public ByteVectorChannel addByteVectorChannel(String name, int width, ChannelOptions options) {
-  return new ByteVectorChannel(addElementChannels(width, options));
-}
+  @Override
+  public ByteVectorChannel addByteVectorChannel(String name, int width, ChannelOptions options) {
+    return new ByteVectorChannel(addElementChannels(width, options));
+  }
 
-@Override
-public void readCombinedMessage(DoubleVectorChannel channel, double[] target) {
-  for (int index = 0; index < target.length; index++) { target[index] = getCombinedMessage(new DoubleChannel(channel.index() + index)); }
-}
+  @Override
+  public void readCombinedMessage(DoubleVectorChannel channel, double[] target) {
+    for (int index = 0; index < target.length; index++) {
+      target[index] = getCombinedMessage(new DoubleChannel(channel.index() + index));
+    }
+  }
 
-@Override
-public void readCombinedMessage(LongVectorChannel channel, long[] target) {
-  for (int index = 0; index < target.length; index++) { target[index] = getCombinedMessage(new LongChannel(channel.index() + index)); }
-}
+  @Override
+  public void readCombinedMessage(LongVectorChannel channel, long[] target) {
+    for (int index = 0; index < target.length; index++) {
+      target[index] = getCombinedMessage(new LongChannel(channel.index() + index));
+    }
+  }
 
-@Override
-public void readCombinedMessage(ByteVectorChannel channel, byte[] target) {
-  for (int index = 0; index < target.length; index++) { long value = getCombinedMessage(new LongChannel(channel.index() + index));
-  target[index] = (byte) (hasMessage(channel) ? value : Math.clamp(value, Byte.MIN_VALUE, Byte.MAX_VALUE)); }
-}
+  @Override
+  public void readCombinedMessage(ByteVectorChannel channel, byte[] target) {
+    for (int index = 0; index < target.length; index++) {
+      long value = getCombinedMessage(new LongChannel(channel.index() + index));
+      target[index] =
+          (byte) (hasMessage(channel) ? value : Math.clamp(value, Byte.MIN_VALUE, Byte.MAX_VALUE));
+    }
+  }
 
-@Override
-public SortedMap<String, SourceSet> readSourceTopics() { return new TreeMap<>(); }
+  @Override
+  public SortedMap<String, SourceSet> readSourceTopics() {
+    return new TreeMap<>();
+  }
 
-/** A vector channel is one channel per element. Returns the first. */
-private int addElementChannels(int width, ChannelOptions options) {
-  channels.addAll(Collections.nCopies(width, options));
-  return channels.size() - width;
-}
+  /** A vector channel is one channel per element. Returns the first. */
+  private int addElementChannels(int width, ChannelOptions options) {
+    channels.addAll(Collections.nCopies(width, options));
+    return channels.size() - width;
+  }
 
   /** Returns the bytes as a number. A leading 1 keeps their length. */
   private static Number encodeBytes(ByteBuffer value) {

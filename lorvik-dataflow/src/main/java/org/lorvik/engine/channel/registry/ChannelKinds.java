@@ -1,6 +1,5 @@
 package org.lorvik.engine.channel.registry;
 
-import org.lorvik.engine.channel.vector.VectorKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.lorvik.engine.channel.ChannelKind;
@@ -9,6 +8,7 @@ import org.lorvik.engine.channel.direct.DirectKind;
 import org.lorvik.engine.channel.gather.GatherKind;
 import org.lorvik.engine.channel.histogram.HistogramKind;
 import org.lorvik.engine.channel.monotone.MonotoneKind;
+import org.lorvik.engine.channel.vector.VectorKind;
 import org.lorvik.engine.exchange.ShardChannel;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.program.ChannelSpec;
@@ -19,7 +19,12 @@ import org.lorvik.engine.proto.GraphRequirements;
 public final class ChannelKinds {
   // A kind precedes those that accept more.
   private static final List<ChannelKind> KINDS =
-      List.of(new VectorKind(), new MonotoneKind(), new HistogramKind(), new GatherKind(), new DirectKind());
+      List.of(
+          new VectorKind(),
+          new MonotoneKind(),
+          new HistogramKind(),
+          new GatherKind(),
+          new DirectKind());
 
   private ChannelKinds() {}
 

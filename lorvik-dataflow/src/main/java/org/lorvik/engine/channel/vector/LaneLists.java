@@ -1,11 +1,12 @@
 package org.lorvik.engine.channel.vector;
 
-import java.util.Arrays;
-import org.lorvik.engine.memory.NativeMemory;
-import org.lorvik.engine.graph.SlicedRows;
+import static org.lorvik.engine.graph.SlicedRows.LANE_COUNT;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.getLongAtOffset;
-import static org.lorvik.engine.graph.SlicedRows.LANE_COUNT;
+
+import java.util.Arrays;
+import org.lorvik.engine.graph.SlicedRows;
+import org.lorvik.engine.memory.NativeMemory;
 
 /** Decodes the steps of {@link SlicedRows} into one list of present vectors per lane. */
 final class LaneLists {

@@ -1,25 +1,26 @@
 package org.lorvik.engine.channel.vector;
 
-import org.lorvik.engine.memory.BufferManager;
-import org.lorvik.engine.exchange.ChannelExchange;
-import org.lorvik.engine.compute.ChannelReader;
-import org.lorvik.engine.program.ChannelSpec;
-import org.lorvik.engine.exchange.ExchangeContext;
+import java.util.function.LongBinaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.channel.gather.GatherChannel;
 import org.lorvik.engine.channel.gather.GatherExchange;
 import org.lorvik.engine.channel.gather.GhostList;
 import org.lorvik.engine.channel.gather.GhostRuns;
 import org.lorvik.engine.channel.gather.GhostStore;
 import org.lorvik.engine.channel.gather.InboxMemory;
-import java.util.function.LongBinaryOperator;
-import org.lorvik.engine.compute.message.MessageList;
-import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.compute.Outbox;
-import org.lorvik.engine.job.ParallelExecutor;
-import org.lorvik.engine.compute.Partition;
-import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.channel.gather.SlotCodec;
+import org.lorvik.engine.compute.ChannelReader;
+import org.lorvik.engine.compute.Outbox;
+import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.exchange.ChannelExchange;
+import org.lorvik.engine.exchange.ExchangeContext;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.ParallelExecutor;
+import org.lorvik.engine.memory.BufferManager;
+import org.lorvik.engine.program.ChannelSpec;
+import org.lorvik.engine.proto.ShardAssignment;
+
 /** A vector channel on a particular graph. */
 final class VectorChannel extends GatherChannel {
   // The vectors of a block. A thread pins one block's chunks and one tile while it receives.
@@ -53,7 +54,12 @@ final class VectorChannel extends GatherChannel {
   public ChannelExchange createExchange(ExchangeContext context, ShardAssignment shard) {
     return new GatherExchange(context, this, shard) {
       @Override
-      protected void expandValues(int threadIndex, Outbox outbox, boolean isDense, MessageList localList, MessageList remoteList) {
+      protected void expandValues(
+          int threadIndex,
+          Outbox outbox,
+          boolean isDense,
+          MessageList localList,
+          MessageList remoteList) {
         ((VectorOutbox) outbox).expandVectors(threadIndex, localList, remoteList);
       }
     };
@@ -76,7 +82,14 @@ final class VectorChannel extends GatherChannel {
   }
 
   @Override
-  protected GhostStore createGhostStore(GhostList[] lists, int entryCount, InboxMemory memory, ParallelExecutor executor) {
-    return new VectorGhostStore(this, new GhostRuns(lists, entryCount, getBlockLength(), memory, executor), lists.length, entryCount, memory, executor);
+  protected GhostStore createGhostStore(
+      GhostList[] lists, int entryCount, InboxMemory memory, ParallelExecutor executor) {
+    return new VectorGhostStore(
+        this,
+        new GhostRuns(lists, entryCount, getBlockLength(), memory, executor),
+        lists.length,
+        entryCount,
+        memory,
+        executor);
   }
 }

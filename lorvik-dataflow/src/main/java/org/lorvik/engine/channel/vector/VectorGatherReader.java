@@ -1,18 +1,20 @@
 package org.lorvik.engine.channel.vector;
 
-import org.lorvik.engine.compute.ChannelInput;
-import org.lorvik.engine.memory.CompilationBarrier;
-import org.lorvik.engine.channel.gather.Ghosts;
-import org.lorvik.engine.compute.message.InputRun;
-import org.lorvik.engine.compute.message.MessageRun;
-import org.lorvik.engine.memory.NativeMemory;
-import org.lorvik.engine.compute.Partition;
-import org.lorvik.engine.graph.PartitionLayout;
-import org.lorvik.engine.program.Reducer;
-import org.lorvik.engine.memory.ScratchBuffer;
-import org.lorvik.engine.compute.VectorReader;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
+
+import org.lorvik.engine.channel.gather.Ghosts;
+import org.lorvik.engine.compute.ChannelInput;
+import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.VectorReader;
+import org.lorvik.engine.compute.message.InputRun;
+import org.lorvik.engine.compute.message.MessageRun;
+import org.lorvik.engine.graph.PartitionLayout;
+import org.lorvik.engine.memory.CompilationBarrier;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.memory.ScratchBuffer;
+import org.lorvik.engine.program.Reducer;
+
 /** Reduces a partition's vectors: the rows of the layout, and then the point-to-point messages. */
 final class VectorGatherReader extends VectorReader {
   private final VectorChannel vectorChannel;
@@ -41,8 +43,10 @@ final class VectorGatherReader extends VectorReader {
       PartitionLayout layout = outbox.getLayout();
       long table = scratch.reserveLongs(1L + vertexCount + layout.getGhostCount());
       CompilationBarrier.runSeparately(() -> outbox.writeAddresses(table));
-      CompilationBarrier.runSeparately(() -> ghosts.copyValues(table + (1L + vertexCount) * Long.BYTES));
-      VectorKernel.gatherRows(layout.getSlicedRows(), vectorChannel, threadIndex, table, results, receivedBits);
+      CompilationBarrier.runSeparately(
+          () -> ghosts.copyValues(table + (1L + vertexCount) * Long.BYTES));
+      VectorKernel.gatherRows(
+          layout.getSlicedRows(), vectorChannel, threadIndex, table, results, receivedBits);
     }
     if (!input.runs().isEmpty()) {
       int longCount = Math.ceilDiv(vertexCount, Long.BYTES);
@@ -66,7 +70,8 @@ final class VectorGatherReader extends VectorReader {
         NativeMemory.fillLongs(result, wordCount, absentBits);
       }
       int word = NativeMemory.getByte(wordIndexes, vertex);
-      setLong(result, word, reducer.combineBits(getLong(result, word), getLong(run.values(), index)));
+      setLong(
+          result, word, reducer.combineBits(getLong(result, word), getLong(run.values(), index)));
       NativeMemory.setByte(wordIndexes, vertex, (byte) (word + 1 == wordCount ? 0 : word + 1));
     }
   }

@@ -1,24 +1,26 @@
 package org.lorvik.engine.channel.vector;
 
+import static org.lorvik.engine.memory.NativeMemory.getUnsignedShort;
+
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.lorvik.engine.memory.BufferManager;
-import org.lorvik.engine.exchange.Chunk;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.channel.gather.GhostRuns;
 import org.lorvik.engine.channel.gather.GhostStore;
 import org.lorvik.engine.channel.gather.Ghosts;
 import org.lorvik.engine.channel.gather.InboxMemory;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import org.lorvik.engine.exchange.Chunk;
 import org.lorvik.engine.job.ParallelExecutor;
+import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.ScratchBuffer;
-import static org.lorvik.engine.memory.NativeMemory.getUnsignedShort;
+
 /**
- * Keeps a shard's received vectors in {@link VectorTile}s, which the kernel reads in place. If
- * they fit in memory, all partitions form one group, and each vector is kept once. Otherwise each
- * group has its own copy, so that a partition pins only its group's tiles.
+ * Keeps a shard's received vectors in {@link VectorTile}s, which the kernel reads in place. If they
+ * fit in memory, all partitions form one group, and each vector is kept once. Otherwise each group
+ * has its own copy, so that a partition pins only its group's tiles.
  */
 final class VectorGhostStore implements GhostStore {
   // Multiples of InboxMemory.sharedBytes: the most for a single group, and for each of several.
@@ -33,16 +35,27 @@ final class VectorGhostStore implements GhostStore {
   private final List<@Nullable VectorTile[]> tiles = new ArrayList<>();
 
   /** Takes ownership of {@code runs}. */
-  VectorGhostStore(VectorChannel channel, GhostRuns runs, int partitionCount, int entryCount, InboxMemory memory, ParallelExecutor executor) {
+  VectorGhostStore(
+      VectorChannel channel,
+      GhostRuns runs,
+      int partitionCount,
+      int entryCount,
+      InboxMemory memory,
+      ParallelExecutor executor) {
     this.runs = runs;
     this.records = new VectorRecords(channel.getSpec());
     this.blockLength = channel.getBlockLength();
     this.groupsByPartition = new int[partitionCount];
     long shareLength = memory.sharedBytes() / channel.vectorBytes;
-    long maxGhostCount = entryCount / MAX_SINGLE_GROUP_SHARES <= shareLength ? Long.MAX_VALUE : MAX_GROUP_SHARES * shareLength;
+    long maxGhostCount =
+        entryCount / MAX_SINGLE_GROUP_SHARES <= shareLength
+            ? Long.MAX_VALUE
+            : MAX_GROUP_SHARES * shareLength;
     try {
       for (int start = 0, end = 1; start < partitionCount; start = end++) {
-        for (long count = countGhosts(start); end < partitionCount && count + countGhosts(end) <= maxGhostCount; end++) {
+        for (long count = countGhosts(start);
+            end < partitionCount && count + countGhosts(end) <= maxGhostCount;
+            end++) {
           count += countGhosts(end);
         }
         addGroup(start, end, channel.vectorBytes, memory.manager(), executor);
@@ -66,7 +79,8 @@ final class VectorGhostStore implements GhostStore {
   public void unpinBand(int band) {}
 
   @Override
-  public void receiveBlock(int block, List<Chunk> chunks, boolean hadValues, ScratchBuffer scratch) {
+  public void receiveBlock(
+      int block, List<Chunk> chunks, boolean hadValues, ScratchBuffer scratch) {
     for (@Nullable VectorTile[] groupTiles : tiles) {
       VectorTile tile = groupTiles[block];
       if (tile != null) {
@@ -101,23 +115,28 @@ final class VectorGhostStore implements GhostStore {
     }
   }
 
-  private void addGroup(int start, int end, int vectorBytes, BufferManager manager, ParallelExecutor executor) {
+  private void addGroup(
+      int start, int end, int vectorBytes, BufferManager manager, ParallelExecutor executor) {
     Arrays.fill(groupsByPartition, start, end, tiles.size());
     @Nullable VectorTile[] groupTiles = new VectorTile[runs.getBlockCount()];
     tiles.add(groupTiles);
-    executor.runLoop(groupTiles.length, (_, block) -> {
-      long[] entryBits = new long[Math.ceilDiv(blockLength, Long.SIZE)];
-      boolean isRead = false;
-      try (var _ = manager.openWorkingSet()) {
-        for (int partitionIndex = start; partitionIndex < end; partitionIndex++) {
-          isRead |= markEntries(partitionIndex, block, entryBits);
-        }
-      }
-      groupTiles[block] = isRead ? new VectorTile(manager, entryBits, vectorBytes) : null;
-    });
+    executor.runLoop(
+        groupTiles.length,
+        (_, block) -> {
+          long[] entryBits = new long[Math.ceilDiv(blockLength, Long.SIZE)];
+          boolean isRead = false;
+          try (var _ = manager.openWorkingSet()) {
+            for (int partitionIndex = start; partitionIndex < end; partitionIndex++) {
+              isRead |= markEntries(partitionIndex, block, entryBits);
+            }
+          }
+          groupTiles[block] = isRead ? new VectorTile(manager, entryBits, vectorBytes) : null;
+        });
   }
 
-  /** Marks the entries of {@code block} that a partition reads, and returns whether there is one. */
+  /**
+   * Marks the entries of {@code block} that a partition reads, and returns whether there is one.
+   */
   private boolean markEntries(int partitionIndex, int block, long[] entryBits) {
     int count = getRunLength(partitionIndex, block);
     long offsets = count == 0 ? 0 : pinOffsets(partitionIndex, block);
@@ -129,7 +148,9 @@ final class VectorGhostStore implements GhostStore {
   }
 
   private long countGhosts(int partitionIndex) {
-    return IntStream.range(0, runs.getBlockCount()).mapToLong(block -> getRunLength(partitionIndex, block)).sum();
+    return IntStream.range(0, runs.getBlockCount())
+        .mapToLong(block -> getRunLength(partitionIndex, block))
+        .sum();
   }
 
   private int getRunLength(int partitionIndex, int block) {

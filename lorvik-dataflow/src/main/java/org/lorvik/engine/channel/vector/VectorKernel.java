@@ -1,13 +1,14 @@
 package org.lorvik.engine.channel.vector;
 
-import org.lorvik.engine.compute.ClassSpecializer;
+import java.lang.invoke.MethodHandles;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleBinaryOperator;
-import java.util.Map;
-import java.lang.invoke.MethodHandles;
-import org.lorvik.engine.program.Reducer;
-import org.lorvik.engine.memory.ScratchBuffer;
+import org.lorvik.engine.compute.ClassSpecializer;
 import org.lorvik.engine.graph.SlicedRows;
+import org.lorvik.engine.memory.ScratchBuffer;
+import org.lorvik.engine.program.Reducer;
+
 /**
  * Reduces each row of a layout over a table of vectors' addresses. Each element is reduced in the
  * order of a scalar gather channel, so both give the same bits.
@@ -26,23 +27,40 @@ interface VectorKernel {
       };
 
   /**
-   * Writes the vector of each row with a message to {@code results}, and sets its bit in {@code rowBits}.
+   * Writes the vector of each row with a message to {@code results}, and sets its bit in {@code
+   * rowBits}.
    *
    * @param table per index of the rows, the address of a vector, or 0 for no message
    */
-  static void gatherRows(SlicedRows rows, VectorChannel channel, int threadIndex, long table, long results, long rowBits) {
+  static void gatherRows(
+      SlicedRows rows,
+      VectorChannel channel,
+      int threadIndex,
+      long table,
+      long results,
+      long rowBits) {
     DoubleBinaryOperator edgeFunction = channel.getEdgeFunction(threadIndex);
     VectorKernel kernel =
         COPIES
             .get(edgeFunction == null ? Void.class : edgeFunction.getClass())
             .computeIfAbsent(
                 new Variant(channel.getReducer(), channel.wordCount, edgeFunction != null),
-                variant -> ClassSpecializer.createCopy(MethodHandles.lookup(), VectorKernel.class, SlicedVectorKernel.class, variant));
+                variant ->
+                    ClassSpecializer.createCopy(
+                        MethodHandles.lookup(),
+                        VectorKernel.class,
+                        SlicedVectorKernel.class,
+                        variant));
     DoubleBinaryOperator function = edgeFunction == null ? Double::sum : edgeFunction;
     try (ScratchBuffer lanes = new ScratchBuffer()) {
       LaneLists lists = new LaneLists(rows, table, edgeFunction != null);
-      long laneSums = rows.getLongSliceCount() == 0 ? 0 : lanes.reserveLongs((long) SlicedRows.LANE_COUNT * channel.wordCount);
-      channel.getSpec().runEdgeLoop(() -> kernel.reduceRows(rows, lists, function, laneSums, results, rowBits));
+      long laneSums =
+          rows.getLongSliceCount() == 0
+              ? 0
+              : lanes.reserveLongs((long) SlicedRows.LANE_COUNT * channel.wordCount);
+      channel
+          .getSpec()
+          .runEdgeLoop(() -> kernel.reduceRows(rows, lists, function, laneSums, results, rowBits));
     }
   }
 
@@ -51,5 +69,11 @@ interface VectorKernel {
    *
    * @param laneResults space for one vector per lane, if there is a long slice
    */
-  void reduceRows(SlicedRows rows, LaneLists lists, DoubleBinaryOperator edgeFunction, long laneResults, long results, long rowBits);
+  void reduceRows(
+      SlicedRows rows,
+      LaneLists lists,
+      DoubleBinaryOperator edgeFunction,
+      long laneResults,
+      long results,
+      long rowBits);
 }

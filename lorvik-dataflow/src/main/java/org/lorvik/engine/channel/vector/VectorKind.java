@@ -2,12 +2,13 @@ package org.lorvik.engine.channel.vector;
 
 import org.lorvik.engine.channel.ChannelKind;
 import org.lorvik.engine.channel.ChannelRequirements;
-import org.lorvik.engine.program.ChannelSpec;
 import org.lorvik.engine.channel.Encoding;
 import org.lorvik.engine.channel.Frontier;
-import org.lorvik.engine.proto.LayoutMemory;
 import org.lorvik.engine.exchange.ShardChannel;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.program.ChannelSpec;
+import org.lorvik.engine.proto.LayoutMemory;
+
 /**
  * Channels of vectors. They share a gather channel's layout and subscriptions, so one index serves
  * all elements. See journal/vector-channels.md.
@@ -42,7 +43,10 @@ public final class VectorKind implements ChannelKind {
 
   @Override
   public Encoding chooseEncoding(ChannelSpec spec, Frontier frontier, Encoding previous) {
-    long threshold = spec.alwaysDense() ? 0 : frontier.getGraphSize() / SPARSE_COST_FACTOR / spec.vectorWordCount();
+    long threshold =
+        spec.alwaysDense()
+            ? 0
+            : frontier.getGraphSize() / SPARSE_COST_FACTOR / spec.vectorWordCount();
     return frontier.getSize() > threshold ? Encoding.DENSE : Encoding.SPARSE;
   }
 

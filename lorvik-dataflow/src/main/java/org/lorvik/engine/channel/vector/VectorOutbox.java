@@ -1,23 +1,25 @@
 package org.lorvik.engine.channel.vector;
 
-import org.lorvik.engine.graph.Adjacency;
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
 import java.util.Arrays;
-import org.lorvik.engine.memory.BufferManager;
-import org.lorvik.engine.memory.ColumnCodec;
 import java.util.function.DoubleBinaryOperator;
-import org.lorvik.engine.proto.EdgeDirection;
 import java.util.function.IntConsumer;
-import org.lorvik.engine.compute.message.KeySpace;
-import org.lorvik.engine.compute.message.MessageList;
-import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.compute.OutboxValuesCodec;
-import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.compute.StateInput;
 import org.lorvik.engine.compute.VectorReader;
-import static org.lorvik.engine.memory.NativeMemory.getLong;
-import static org.lorvik.engine.memory.NativeMemory.setLong;
+import org.lorvik.engine.compute.message.KeySpace;
+import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.graph.Adjacency;
+import org.lorvik.engine.graph.PartitionLayout;
+import org.lorvik.engine.memory.BufferManager;
+import org.lorvik.engine.memory.ColumnCodec;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.proto.EdgeDirection;
+
 /**
  * An outbox with a bitmap of the senders and one vector per vertex. A point-to-point message is the
  * vector's words in order, each with the target as its key.
@@ -28,7 +30,11 @@ final class VectorOutbox extends Outbox {
   private final long senderBits;
   private final long vectors;
 
-  VectorOutbox(VectorChannel channel, PartitionTopology topology, long address, BufferManager bufferManager) {
+  VectorOutbox(
+      VectorChannel channel,
+      PartitionTopology topology,
+      long address,
+      BufferManager bufferManager) {
     super(channel.getSpec(), topology, bufferManager);
     this.channel = channel;
     this.bitmapWordCount = Math.ceilDiv(topology.getVertexCount(), Long.SIZE);
@@ -38,7 +44,9 @@ final class VectorOutbox extends Outbox {
   }
 
   static long getLongCount(int vertexCount, int wordCount) {
-    return Math.ceilDiv(vertexCount, Long.SIZE) + VectorReader.ALIGNMENT_WORD_COUNT + (long) vertexCount * wordCount;
+    return Math.ceilDiv(vertexCount, Long.SIZE)
+        + VectorReader.ALIGNMENT_WORD_COUNT
+        + (long) vertexCount * wordCount;
   }
 
   PartitionLayout getLayout() {
@@ -68,10 +76,15 @@ final class VectorOutbox extends Outbox {
     long[] words = new long[channel.wordCount];
     for (EdgeDirection direction : channel.getEdgeDirections()) {
       Adjacency edges = topology.getEdges(direction, channel.hasEdgeFunction());
-      channel.getSpec().runEdgeLoop(() -> forEachSender(vertex -> {
-        Arrays.setAll(words, index -> getLong(getAddress(vertex), index));
-        expandVector(threadIndex, edges, vertex, words, localList, remoteList);
-      }));
+      channel
+          .getSpec()
+          .runEdgeLoop(
+              () ->
+                  forEachSender(
+                      vertex -> {
+                        Arrays.setAll(words, index -> getLong(getAddress(vertex), index));
+                        expandVector(threadIndex, edges, vertex, words, localList, remoteList);
+                      }));
     }
   }
 
@@ -79,8 +92,13 @@ final class VectorOutbox extends Outbox {
   protected boolean addVector(int threadIndex, int vertex, long[] words) {
     if (getSenderBit(vertex) != 0) {
       for (EdgeDirection direction : channel.getEdgeDirections()) {
-        expandVector(threadIndex, topology.getEdges(direction, channel.hasEdgeFunction()), vertex, words,
-            getLocalMessages().prepareList(), getMessages(KeySpace.INDEX).prepareList());
+        expandVector(
+            threadIndex,
+            topology.getEdges(direction, channel.hasEdgeFunction()),
+            vertex,
+            words,
+            getLocalMessages().prepareList(),
+            getMessages(KeySpace.INDEX).prepareList());
       }
       return false;
     }
@@ -103,8 +121,10 @@ final class VectorOutbox extends Outbox {
   @Override
   protected long getMaxEncodedValuesSize() {
     // The bitmap may be unpinned. Each sender adds at least 1 to the frontier size.
-    return frontierSize == 0 ? 0
-        : ColumnCodec.getMaxEncodedSize(bitmapWordCount) + Math.min(frontierSize, getVertexCount()) * channel.vectorBytes;
+    return frontierSize == 0
+        ? 0
+        : ColumnCodec.getMaxEncodedSize(bitmapWordCount)
+            + Math.min(frontierSize, getVertexCount()) * channel.vectorBytes;
   }
 
   /** Writes the bitmap, and then the senders' vectors. */
@@ -114,10 +134,11 @@ final class VectorOutbox extends Outbox {
       return 0;
     }
     long[] size = {ColumnCodec.encodeColumn(senderBits, bitmapWordCount, 0, target)};
-    forEachSender(vertex -> {
-      NativeMemory.copyBytes(getAddress(vertex), target + size[0], channel.vectorBytes);
-      size[0] += channel.vectorBytes;
-    });
+    forEachSender(
+        vertex -> {
+          NativeMemory.copyBytes(getAddress(vertex), target + size[0], channel.vectorBytes);
+          size[0] += channel.vectorBytes;
+        });
     return size[0];
   }
 
@@ -152,14 +173,22 @@ final class VectorOutbox extends Outbox {
     }
   }
 
-  private void expandVector(int threadIndex, Adjacency edges, int vertex, long[] words, MessageList localList, MessageList remoteList) {
+  private void expandVector(
+      int threadIndex,
+      Adjacency edges,
+      int vertex,
+      long[] words,
+      MessageList localList,
+      MessageList remoteList) {
     DoubleBinaryOperator function = channel.getEdgeFunction(threadIndex);
     int end = edges.getFirstEdge(vertex + 1);
     for (int edge = edges.getFirstEdge(vertex); edge < end; edge++) {
       long target = edges.getTarget(edge);
       MessageList list = topology.containsIndex(target) ? localList : remoteList;
       for (long word : words) {
-        list.addMessage(target, function == null ? word : channel.applyFunction(function, word, edges.getWeight(edge)));
+        list.addMessage(
+            target,
+            function == null ? word : channel.applyFunction(function, word, edges.getWeight(edge)));
       }
     }
   }

@@ -1,10 +1,12 @@
 package org.lorvik.engine.channel.vector;
 
-import org.lorvik.engine.program.ChannelSpec;
-import org.lorvik.engine.memory.NativeMemory;
-import java.util.Objects;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
+
+import java.util.Objects;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.program.ChannelSpec;
+
 /**
  * The form of a vector in a payload and in the log. A <i>record</i> is one byte with a field size
  * from 0 to 8, and then one signed field per word: its difference from a base, without the rounded
@@ -79,10 +81,16 @@ final class VectorRecords {
     }
   }
 
-  /** Returns the address after a record, or throws IndexOutOfBoundsException if it exceeds {@code end}. */
+  /**
+   * Returns the address after a record, or throws IndexOutOfBoundsException if it exceeds {@code
+   * end}.
+   */
   long skipRecord(long record, long end) {
     Objects.checkIndex(0, end - record);
-    int fieldBytes = Objects.checkIndex(NativeMemory.getByte(record, 0) - ABSENT, Long.BYTES + 2) + ABSENT;
-    return record + 1 + Objects.checkIndex((long) Math.max(0, fieldBytes) * wordCount, end - record);
+    int fieldBytes =
+        Objects.checkIndex(NativeMemory.getByte(record, 0) - ABSENT, Long.BYTES + 2) + ABSENT;
+    return record
+        + 1
+        + Objects.checkIndex((long) Math.max(0, fieldBytes) * wordCount, end - record);
   }
 }

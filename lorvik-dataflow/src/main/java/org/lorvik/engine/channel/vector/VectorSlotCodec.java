@@ -1,26 +1,29 @@
 package org.lorvik.engine.channel.vector;
 
-import org.lorvik.engine.exchange.Chunk;
-import org.lorvik.engine.memory.CompilationBarrier;
+import static org.lorvik.engine.memory.NativeMemory.getInt;
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.getUnsignedShort;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.channel.gather.PayloadEncoder;
+import org.lorvik.engine.channel.gather.SlotCodec;
+import org.lorvik.engine.compute.Outbox;
+import org.lorvik.engine.exchange.Chunk;
 import org.lorvik.engine.exchange.ExchangeContext;
+import org.lorvik.engine.graph.PartitionLayout;
+import org.lorvik.engine.graph.SlicedRows;
+import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
-import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.compute.Outbox;
-import org.lorvik.engine.graph.PartitionLayout;
-import org.lorvik.engine.channel.gather.PayloadEncoder;
 import org.lorvik.engine.program.Reducer;
-import org.lorvik.engine.graph.SlicedRows;
-import org.lorvik.engine.channel.gather.SlotCodec;
-import static org.lorvik.engine.memory.NativeMemory.getLong;
-import static org.lorvik.engine.memory.NativeMemory.setLong;
-import static org.lorvik.engine.memory.NativeMemory.getInt;
-import static org.lorvik.engine.memory.NativeMemory.getUnsignedShort;
+
 /**
  * Slots of one vector. Each is encoded once, as one of the {@link VectorRecords}, and then copied
  * to the log and to its subscribers. A column has the address of each slot's record, and of their
- * end. A history has the address of each slot's vector, or 0 if that is absent, and then the vectors.
+ * end. A history has the address of each slot's vector, or 0 if that is absent, and then the
+ * vectors.
  */
 final class VectorSlotCodec implements SlotCodec {
   private final ExchangeContext context;
@@ -44,7 +47,12 @@ final class VectorSlotCodec implements SlotCodec {
   }
 
   @Override
-  public long encodeOutbox(int threadIndex, Outbox outbox, int slotCount, Chunk.Type type, long history,
+  public long encodeOutbox(
+      int threadIndex,
+      Outbox outbox,
+      int slotCount,
+      Chunk.Type type,
+      long history,
       @Nullable Consumer<NativeBuffer> log) {
     long column = reserveColumn(threadIndex, slotCount);
     CompilationBarrier.runSeparately(() -> listVectors(threadIndex, (VectorOutbox) outbox, column));
@@ -77,17 +85,23 @@ final class VectorSlotCodec implements SlotCodec {
 
   /** The records follow the column. */
   private long reserveColumn(int threadIndex, int slotCount) {
-    return context.secondScratches[threadIndex].reserveBytes((slotCount + 1L) * (Long.BYTES + getMaxSlotBytes()));
+    return context.secondScratches[threadIndex].reserveBytes(
+        (slotCount + 1L) * (Long.BYTES + getMaxSlotBytes()));
   }
 
-  /** Writes the address of each slot's vector, or 0, to {@code column}: the direct slots, then the partials. */
+  /**
+   * Writes the address of each slot's vector, or 0, to {@code column}: the direct slots, then the
+   * partials.
+   */
   private void listVectors(int threadIndex, VectorOutbox outbox, long column) {
     PartitionLayout layout = outbox.getLayout();
     SlicedRows rows = layout.getPartials();
     int rowCount = rows.getRowCount();
     int bitmapWordCount = Math.ceilDiv(rowCount, Long.SIZE);
     long tableLength = outbox.getVertexCount() + 1L;
-    long table = context.scratches[threadIndex].reserveLongs(tableLength + bitmapWordCount + (long) rowCount * channel.wordCount);
+    long table =
+        context.scratches[threadIndex].reserveLongs(
+            tableLength + bitmapWordCount + (long) rowCount * channel.wordCount);
     long rowBits = table + tableLength * Long.BYTES;
     long partials = rowBits + (long) bitmapWordCount * Long.BYTES;
     outbox.writeAddresses(table);
@@ -105,7 +119,9 @@ final class VectorSlotCodec implements SlotCodec {
     }
   }
 
-  /** Receivers add differences to the partials that they hold, so a redo must reproduce their bits. */
+  /**
+   * Receivers add differences to the partials that they hold, so a redo must reproduce their bits.
+   */
   private long canonicalizeNans(long vector) {
     Reducer reducer = channel.getReducer();
     for (int index = 0; reducer.isDouble() && index < channel.wordCount; index++) {
@@ -114,8 +130,14 @@ final class VectorSlotCodec implements SlotCodec {
     return vector;
   }
 
-  private void writeColumn(long column, int slotCount, Chunk.Type type, long history, @Nullable Consumer<NativeBuffer> log) {
-    CompilationBarrier.runSeparately(() -> encodeVectors(column, slotCount, type.hasDifferences(), history));
+  private void writeColumn(
+      long column,
+      int slotCount,
+      Chunk.Type type,
+      long history,
+      @Nullable Consumer<NativeBuffer> log) {
+    CompilationBarrier.runSeparately(
+        () -> encodeVectors(column, slotCount, type.hasDifferences(), history));
     if (log != null) {
       long size = getLong(column, slotCount) - getLong(column, 0);
       try (NativeBuffer entry = context.bufferManager.acquireBuffer(size)) {
@@ -130,13 +152,19 @@ final class VectorSlotCodec implements SlotCodec {
     long[] differences = new long[channel.wordCount];
     long record = column + (slotCount + 1L) * Long.BYTES;
     // Without a history, the rounded words go to the unused space after the last record.
-    long kept = history == 0 ? record + slotCount * getMaxSlotBytes() : history + (long) slotCount * Long.BYTES;
+    long kept =
+        history == 0
+            ? record + slotCount * getMaxSlotBytes()
+            : history + (long) slotCount * Long.BYTES;
     long keptStep = history == 0 ? 0 : channel.vectorBytes;
     for (int slot = 0; slot < slotCount; slot++, kept += keptStep) {
       long vector = getLong(column, slot);
       long baseMask = hasDifferences && getLong(history, slot) != 0 ? -1 : 0;
       setLong(column, slot, record);
-      record = vector == 0 ? VectorRecords.encodeAbsentVector(record) : records.encodeVector(vector, kept, baseMask, differences, record);
+      record =
+          vector == 0
+              ? VectorRecords.encodeAbsentVector(record)
+              : records.encodeVector(vector, kept, baseMask, differences, record);
       if (history != 0) {
         setLong(history, slot, vector == 0 ? 0 : kept);
       }
@@ -160,11 +188,14 @@ final class VectorSlotCodec implements SlotCodec {
     }
 
     @Override
-    public void appendSelection(long column, int slotCount, long positions, int firstPosition, int start, int end) {
+    public void appendSelection(
+        long column, int slotCount, long positions, int firstPosition, int start, int end) {
       for (int index = start; index < end; ) {
         int firstSlot = getUnsignedShort(positions, index++) - firstPosition;
         int endSlot = firstSlot + 1;
-        for (; index < end && getUnsignedShort(positions, index) - firstPosition == endSlot; index++) {
+        for (;
+            index < end && getUnsignedShort(positions, index) - firstPosition == endSlot;
+            index++) {
           endSlot++;
         }
         long source = getLong(column, firstSlot);

@@ -1,16 +1,18 @@
 package org.lorvik.engine.channel.vector;
 
+import static org.lorvik.engine.memory.NativeMemory.getLong;
+import static org.lorvik.engine.memory.NativeMemory.getUnsignedShort;
+import static org.lorvik.engine.memory.NativeMemory.setLong;
+
 import java.util.Arrays;
-import org.lorvik.engine.memory.BufferManager;
-import org.lorvik.engine.exchange.Chunk;
-import org.lorvik.engine.memory.CompilationBarrier;
 import java.util.List;
+import org.lorvik.engine.compute.VectorReader;
+import org.lorvik.engine.exchange.Chunk;
+import org.lorvik.engine.memory.BufferManager;
+import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
-import org.lorvik.engine.compute.VectorReader;
-import static org.lorvik.engine.memory.NativeMemory.getLong;
-import static org.lorvik.engine.memory.NativeMemory.setLong;
-import static org.lorvik.engine.memory.NativeMemory.getUnsignedShort;
+
 /**
  * The vectors that one group of partitions reads from one block of the inbox, in one evictable
  * buffer. It has a bitmap of the block's entries that the group reads, each bitmap word's rank
@@ -28,13 +30,18 @@ final class VectorTile implements AutoCloseable {
   VectorTile(BufferManager manager, long[] entryBits, int vectorBytes) {
     int count = Arrays.stream(entryBits).mapToInt(Long::bitCount).sum();
     this.vectorBytes = vectorBytes;
-    this.buffer = manager.allocateBuffer((long) entryBits.length * (Long.BYTES + Character.BYTES)
-        + VectorReader.ALIGNMENT_WORD_COUNT * Long.BYTES + count * (1L + vectorBytes));
+    this.buffer =
+        manager.allocateBuffer(
+            (long) entryBits.length * (Long.BYTES + Character.BYTES)
+                + VectorReader.ALIGNMENT_WORD_COUNT * Long.BYTES
+                + count * (1L + vectorBytes));
     this.readBits = buffer.getAddress();
     this.ranks = readBits + (long) entryBits.length * Long.BYTES;
     this.presence = ranks + (long) entryBits.length * Character.BYTES;
     this.vectors = VectorReader.alignToCacheLine(presence + count);
-    for (int word = 0, rank = 0; word < entryBits.length; rank += Long.bitCount(entryBits[word++])) {
+    for (int word = 0, rank = 0;
+        word < entryBits.length;
+        rank += Long.bitCount(entryBits[word++])) {
       setLong(readBits, word, entryBits[word]);
       NativeMemory.setUnsignedShort(ranks, word, rank);
     }
@@ -51,17 +58,24 @@ final class VectorTile implements AutoCloseable {
       buffer.pinInWorkingSet();
       buffer.unsealContent();
       for (Chunk chunk : chunks) {
-        CompilationBarrier.runSeparately(() -> decodeRecords(chunk, chunk.offset() % blockLength, records));
+        CompilationBarrier.runSeparately(
+            () -> decodeRecords(chunk, chunk.offset() % blockLength, records));
       }
       buffer.sealContent();
     }
   }
 
-  /** Writes the vector's address, or 0, for each of {@code count} uint16 {@code offsets} in the block. */
+  /**
+   * Writes the vector's address, or 0, for each of {@code count} uint16 {@code offsets} in the
+   * block.
+   */
   void writeAddresses(long offsets, int count, long target) {
     for (int index = 0; index < count; index++) {
       int rank = getRank(getUnsignedShort(offsets, index));
-      setLong(target, index, (vectors + (long) rank * vectorBytes) & -NativeMemory.getByte(presence, rank));
+      setLong(
+          target,
+          index,
+          (vectors + (long) rank * vectorBytes) & -NativeMemory.getByte(presence, rank));
     }
   }
 
@@ -71,7 +85,8 @@ final class VectorTile implements AutoCloseable {
   }
 
   private int getRank(int offset) {
-    return getUnsignedShort(ranks, offset >>> 6) + Long.bitCount(getLong(readBits, offset >>> 6) & ((1L << offset) - 1));
+    return getUnsignedShort(ranks, offset >>> 6)
+        + Long.bitCount(getLong(readBits, offset >>> 6) & ((1L << offset) - 1));
   }
 
   private void decodeRecords(Chunk chunk, int firstOffset, VectorRecords records) {
@@ -79,7 +94,9 @@ final class VectorTile implements AutoCloseable {
     long record = chunk.data();
     long end = record + chunk.dataBytes();
     int rank = getRank(firstOffset);
-    for (int offset = firstOffset, endOffset = firstOffset + chunk.count(); offset < endOffset; offset++) {
+    for (int offset = firstOffset, endOffset = firstOffset + chunk.count();
+        offset < endOffset;
+        offset++) {
       long nextRecord = records.skipRecord(record, end);
       if ((getLong(readBits, offset >>> 6) >>> offset & 1) != 0) {
         boolean isPresent = !VectorRecords.isAbsent(record);

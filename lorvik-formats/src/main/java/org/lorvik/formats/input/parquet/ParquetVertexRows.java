@@ -8,7 +8,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.formats.input.IdType;
 import org.lorvik.formats.input.InputOptions;
@@ -27,15 +26,20 @@ public final class ParquetVertexRows {
   private final VertexTable table;
   private final ColumnValues ids;
   private final List<ColumnValues> values;
-  private final @Nullable ColumnValues topics; private final long[] valueBits;
+  private final @Nullable ColumnValues topics;
+  private final long[] valueBits;
   private long rowNumber;
 
-  /** {@code columns} are the id column, the value columns, and the topic column if {@code hasTopic}. */
-  private ParquetVertexRows(VertexTable table, List<ColumnValues> columns, boolean hasTopic, long firstRowNumber) {
+  /**
+   * {@code columns} are the id column, the value columns, and the topic column if {@code hasTopic}.
+   */
+  private ParquetVertexRows(
+      VertexTable table, List<ColumnValues> columns, boolean hasTopic, long firstRowNumber) {
     rowNumber = firstRowNumber;
     this.table = table;
     ids = columns.getFirst();
-    values = columns.subList(1, columns.size() - (hasTopic ? 1 : 0)); topics = hasTopic ? columns.getLast() : null;
+    values = columns.subList(1, columns.size() - (hasTopic ? 1 : 0));
+    topics = hasTopic ? columns.getLast() : null;
     valueBits = table.createValueBits(hasTopic);
   }
 
@@ -56,8 +60,8 @@ public final class ParquetVertexRows {
         reader.checkPandasIndex();
       }
       VertexColumns selected = VertexColumns.resolve(table, file, names);
-table.startRows(file, selected.hasTopic());
-List<Integer> indexes = selectColumns(selected, file, names, stored);
+      table.startRows(file, selected.hasTopic());
+      List<Integer> indexes = selectColumns(selected, file, names, stored);
       List<ColumnSchema> projection =
           indexes.stream()
               .filter(index -> index < stored.size())
@@ -82,7 +86,8 @@ List<Integer> indexes = selectColumns(selected, file, names, stored);
                           file.location,
                           file.options));
             }
-            ParquetVertexRows rows = new ParquetVertexRows(table, columns, selected.hasTopic(), previousRowCount + 1);
+            ParquetVertexRows rows =
+                new ParquetVertexRows(table, columns, selected.hasTopic(), previousRowCount + 1);
             try {
               rows.readBatch(batches.getRecordCount(), sink);
             } catch (InvalidValueException exception) {
@@ -105,9 +110,11 @@ List<Integer> indexes = selectColumns(selected, file, names, stored);
 
   private static List<Integer> selectColumns(
       VertexColumns indexes, InputFile file, List<String> names, List<ColumnSchema> stored) {
-List<Integer> columns = new ArrayList<>(List.of(indexes.id()));
-columns.addAll(indexes.values());
-if (indexes.hasTopic()) { columns.add(indexes.topic()); }
+    List<Integer> columns = new ArrayList<>(List.of(indexes.id()));
+    columns.addAll(indexes.values());
+    if (indexes.hasTopic()) {
+      columns.add(indexes.topic());
+    }
     for (int index = 0; index < columns.size(); index++) {
       if (columns.get(index) >= stored.size()) {
         continue;
@@ -117,7 +124,7 @@ if (indexes.hasTopic()) { columns.add(indexes.topic()); }
         throw file.createError(
             "several columns are named '" + column.fieldPath() + "'; rename them");
       }
-boolean isValue = index > 0 && index <= indexes.values().size();
+      boolean isValue = index > 0 && index <= indexes.values().size();
       if (column.maxRepetitionLevel() > 0
           || !(isValue ? ParquetColumn.isNumber(column) : ParquetColumn.isId(column))) {
         throw file.createError(
@@ -134,15 +141,20 @@ boolean isValue = index > 0 && index <= indexes.values().size();
 
   private void readBatch(int rowCount, VertexTable.RowSink sink) throws IOException {
     ids.loadBatch();
-    values.forEach(ColumnValues::loadBatch); if (topics != null) { topics.loadBatch(); }
+    values.forEach(ColumnValues::loadBatch);
+    if (topics != null) {
+      topics.loadBatch();
+    }
     for (int row = 0; row < rowCount; row++, rowNumber++) {
       for (int column = 0; column < values.size(); column++) {
         valueBits[column] = table.checkValue(column, readValue(column, row));
       }
-if (topics != null) {
-  if (topics.isNull(row)) { throw new InvalidValueException("the topic is null"); }
-  table.setTopic(valueBits, topics.getStringId(row).toString());
-}
+      if (topics != null) {
+        if (topics.isNull(row)) {
+          throw new InvalidValueException("the topic is null");
+        }
+        table.setTopic(valueBits, topics.getStringId(row).toString());
+      }
       if (table.idType() == IdType.STRING) {
         sink.addRow(ids.getStringId(row), valueBits);
       } else {

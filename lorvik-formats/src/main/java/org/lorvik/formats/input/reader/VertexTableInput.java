@@ -1,6 +1,5 @@
 package org.lorvik.formats.input.reader;
 
-import org.lorvik.formats.input.schema.VertexTable.ValueColumn;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.lorvik.formats.input.listing.InputLister;
 import org.lorvik.formats.input.listing.InputListing;
 import org.lorvik.formats.input.parquet.ParquetVertexRows;
 import org.lorvik.formats.input.schema.VertexTable;
+import org.lorvik.formats.input.schema.VertexTable.ValueColumn;
 import org.lorvik.formats.input.summary.InputReading;
 import org.lorvik.formats.input.text.TextVertexRows;
 import org.lorvik.storage.Storage;
@@ -32,11 +32,17 @@ import org.lorvik.storage.Storage;
  * @param topics null to ignore a topic column
  */
 public record VertexTableInput(
-    IdType idType, List<ValueColumn> valueColumns, boolean requiresNonNegativeValues, @Nullable Topics topics)
+    IdType idType,
+    List<ValueColumn> valueColumns,
+    boolean requiresNonNegativeValues,
+    @Nullable Topics topics)
     implements VertexTable {
   private static final Map<String, String> OWN_OPTION_PATTERNS =
       Map.of(
-          "id_column", ".+", "topic_column", ".+",
+          "id_column",
+          ".+",
+          "topic_column",
+          ".+",
           "value_columns",
           "[^,]+(,[^,]+)*",
           "format",
@@ -57,8 +63,10 @@ public record VertexTableInput(
           "skip_lines",
           "trim");
 
-public VertexTableInput(IdType idType, List<ValueColumn> valueColumns, boolean requiresNonNegativeValues) {
- this(idType, valueColumns, requiresNonNegativeValues, null); }
+  public VertexTableInput(
+      IdType idType, List<ValueColumn> valueColumns, boolean requiresNonNegativeValues) {
+    this(idType, valueColumns, requiresNonNegativeValues, null);
+  }
 
   /** Returns splits of about {@code targetBytes}. docs/vertex-values.md lists the options. */
   public List<InputSplit> planSplits(

@@ -7,7 +7,10 @@ import org.lorvik.formats.input.InputOptions;
 import org.lorvik.formats.input.file.InputFile;
 import org.lorvik.formats.input.file.PartitionValues;
 
-/** The indexes of the id column, the value columns and the topic column (or {@link Columns#NONE}) of a {@link VertexTable}'s file. */
+/**
+ * The indexes of the id column, the value columns and the topic column (or {@link Columns#NONE}) of
+ * a {@link VertexTable}'s file.
+ */
 public record VertexColumns(int id, List<Integer> values, int topic) {
 
   /** Returns whether {@code name} selects one of the table's value columns. */
@@ -26,7 +29,8 @@ public record VertexColumns(int id, List<Integer> values, int topic) {
 
   private static Stream<String> listColumnOptions(InputOptions options) {
     return Stream.concat(
-        Stream.of(options.getValue("id_column"), options.getValue("topic_column")), listValueOptions(options).stream());
+        Stream.of(options.getValue("id_column"), options.getValue("topic_column")),
+        listValueOptions(options).stream());
   }
 
   /** Selects the columns. {@code names} is empty if the file has no header. */
@@ -34,11 +38,19 @@ public record VertexColumns(int id, List<Integer> values, int topic) {
     List<Integer> named = findValueColumns(table, file, names);
     int valueCount = table.hasOptionalColumn() ? named.size() : table.valueColumns().size();
     int topic = findTopicColumn(table, file, names);
-int id = topic == Columns.NONE ? findIdColumn(file, names, named, valueCount)
-  : findIdColumn(file, names, Stream.concat(named.stream(), Stream.of(topic)).toList(), valueCount + 1);
-if (id == topic || named.contains(topic)) {
-  throw file.createError("the topic column must differ from the id and value columns, but is column " + (topic + 1));
-}
+    int id =
+        topic == Columns.NONE
+            ? findIdColumn(file, names, named, valueCount)
+            : findIdColumn(
+                file,
+                names,
+                Stream.concat(named.stream(), Stream.of(topic)).toList(),
+                valueCount + 1);
+    if (id == topic || named.contains(topic)) {
+      throw file.createError(
+          "the topic column must differ from the id and value columns, but is column "
+              + (topic + 1));
+    }
     if (named.size() == valueCount) {
       return new VertexColumns(id, named, topic);
     }
@@ -52,7 +64,9 @@ if (id == topic || named.contains(topic)) {
         IntStream.rangeClosed(0, valueCount)
             .filter(index -> index != id)
             .limit(valueCount)
-.boxed().toList(), topic);
+            .boxed()
+            .toList(),
+        topic);
   }
 
   /**
@@ -75,11 +89,15 @@ if (id == topic || named.contains(topic)) {
               && isValueName(table, key)
               && names.stream().filter(name -> isValueName(table, name)).count()
                   < table.valueColumns().size();
-boolean mayBeTopic = table.topics() != null && key.equalsIgnoreCase("topic") && !options.hasValue("topic_column");
-if ((mayBeId || mayBeValue || mayBeTopic) && !options.isTrue(InputOptions.JOB_OUTPUT)) {
+      boolean mayBeTopic =
+          table.topics() != null
+              && key.equalsIgnoreCase("topic")
+              && !options.hasValue("topic_column");
+      if ((mayBeId || mayBeValue || mayBeTopic) && !options.isTrue(InputOptions.JOB_OUTPUT)) {
         throw file.createError(
             "the partition key '%s' may be a column to read; set the option %s to that key or to a column of the file"
-                .formatted(key, mayBeId ? "id_column" : mayBeValue ? "value_columns" : "topic_column"));
+                .formatted(
+                    key, mayBeId ? "id_column" : mayBeValue ? "value_columns" : "topic_column"));
       }
     }
     return listColumnOptions(options)
@@ -105,23 +123,26 @@ if ((mayBeId || mayBeValue || mayBeTopic) && !options.isTrue(InputOptions.JOB_OU
 
   public int getMaxIndex() {
     return values.stream().reduce(Math.max(id, topic), Math::max);
-}
-
-public boolean hasTopic() { return topic != Columns.NONE; }
-
-private static int findTopicColumn(VertexTable table, InputFile file, List<String> names) {
-  String selected = file.options.getValue("topic_column");
-  if (table.topics() == null || selected.equals("none")) {
-    return Columns.NONE;
-  } else if (!selected.isEmpty()) {
-    return file.findColumn(names, selected);
   }
-  List<Integer> matches = ColumnNames.findIndexes(names, "topic"::equalsIgnoreCase);
-  if (matches.size() > 1) {
-    throw file.createError("several of the columns " + names + " are named topic; set the option topic_column");
+
+  public boolean hasTopic() {
+    return topic != Columns.NONE;
   }
-  return matches.isEmpty() ? Columns.NONE : matches.getFirst();
-}
+
+  private static int findTopicColumn(VertexTable table, InputFile file, List<String> names) {
+    String selected = file.options.getValue("topic_column");
+    if (table.topics() == null || selected.equals("none")) {
+      return Columns.NONE;
+    } else if (!selected.isEmpty()) {
+      return file.findColumn(names, selected);
+    }
+    List<Integer> matches = ColumnNames.findIndexes(names, "topic"::equalsIgnoreCase);
+    if (matches.size() > 1) {
+      throw file.createError(
+          "several of the columns " + names + " are named topic; set the option topic_column");
+    }
+    return matches.isEmpty() ? Columns.NONE : matches.getFirst();
+  }
 
   /** Returns the columns that the option or their names select, which may be too few. */
   private static List<Integer> findValueColumns(

@@ -1,13 +1,13 @@
 package org.lorvik.formats.input.schema;
 
-import org.lorvik.formats.input.file.InputFile;
-import java.util.stream.LongStream;
-import java.util.Objects;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.formats.input.IdType;
 import org.lorvik.formats.input.InvalidValueException;
+import org.lorvik.formats.input.file.InputFile;
 import org.lorvik.formats.input.ids.StringId;
 
 /** What a job reads from a table whose rows are a vertex id and any number of values. */
@@ -18,17 +18,17 @@ public interface VertexTable {
 
   boolean requiresNonNegativeValues();
 
-/** Returns null if the job ignores a topic column. */
-@Nullable Topics topics();
+  /** Returns null if the job ignores a topic column. */
+  @Nullable Topics topics();
 
-/** Numbers the values of a table's topic column. */
-interface Topics {
-  /** Called before the rows of {@code file}, or of a part of it. */
-  void startFile(InputFile file, boolean hasColumn);
+  /** Numbers the values of a table's topic column. */
+  interface Topics {
+    /** Called before the rows of {@code file}, or of a part of it. */
+    void startFile(InputFile file, boolean hasColumn);
 
-  /** Throws {@link InvalidValueException} if the table cannot have this topic. */
-  int getNumber(String name);
-}
+    /** Throws {@link InvalidValueException} if the table cannot have this topic. */
+    int getNumber(String name);
+  }
 
   /**
    * A column of doubles or of signed 64-bit integers.
@@ -46,7 +46,10 @@ interface Topics {
     }
   }
 
-  /** Receives the rows. {@code valueBits} is reused, and has one element per value column, and then the number of a topic. */
+  /**
+   * Receives the rows. {@code valueBits} is reused, and has one element per value column, and then
+   * the number of a topic.
+   */
   interface RowSink {
     /** Adds a row with an integer id, from which 2^63 is subtracted if it is unsigned. */
     void addRow(long id, long[] valueBits) throws IOException;
@@ -63,19 +66,25 @@ interface Topics {
 
   /** Returns the buffer for a row's values, which holds the default of an optional column. */
   default long[] createValueBits(boolean hasTopic) {
-  LongStream values = valueColumns().stream().mapToLong(column -> column.defaultValue == null ? 0 : Double.doubleToLongBits(column.defaultValue));
-  return LongStream.concat(values, hasTopic ? LongStream.of(0) : LongStream.empty()).toArray();
-}
+    LongStream values =
+        valueColumns().stream()
+            .mapToLong(
+                column ->
+                    column.defaultValue == null ? 0 : Double.doubleToLongBits(column.defaultValue));
+    return LongStream.concat(values, hasTopic ? LongStream.of(0) : LongStream.empty()).toArray();
+  }
 
-default void startRows(InputFile file, boolean hasTopic) {
-  Topics topics = topics();
-  if (topics != null) { topics.startFile(file, hasTopic); }
-}
+  default void startRows(InputFile file, boolean hasTopic) {
+    Topics topics = topics();
+    if (topics != null) {
+      topics.startFile(file, hasTopic);
+    }
+  }
 
-/** Sets the last of {@code valueBits} to the topic's number. */
-default void setTopic(long[] valueBits, String name) {
-  valueBits[valueBits.length - 1] = Objects.requireNonNull(topics()).getNumber(name);
-}
+  /** Sets the last of {@code valueBits} to the topic's number. */
+  default void setTopic(long[] valueBits, String name) {
+    valueBits[valueBits.length - 1] = Objects.requireNonNull(topics()).getNumber(name);
+  }
 
   default long convertId(long bits) {
     return idType() == IdType.UNSIGNED ? bits ^ Long.MIN_VALUE : bits;

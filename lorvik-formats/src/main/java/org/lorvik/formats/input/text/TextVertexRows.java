@@ -27,7 +27,8 @@ public final class TextVertexRows {
   private static final String SEPARATOR_ADVICE =
       "; set the option decimal_separator, and remove any thousands separators";
 
-  private final VertexTable table; private final InputFile file;
+  private final VertexTable table;
+  private final InputFile file;
   private final VertexColumns columns;
   private final LineBuffer lines;
   private final FieldScanner fields;
@@ -43,7 +44,8 @@ public final class TextVertexRows {
 
   private TextVertexRows(VertexTable table, InputFile file, TextLayout layout, LineBuffer lines) {
     InputOptions options = file.options;
-    this.table = table; this.file = file;
+    this.table = table;
+    this.file = file;
     this.lines = lines;
     columns = VertexColumns.resolve(table, file, layout.header);
     fields = new FieldScanner(lines, layout, options);
@@ -90,7 +92,9 @@ public final class TextVertexRows {
           delimiterCheck.checkLine(lines.getLineText());
         }
         if (findFields()) {
-if (!hasRows) { table.startRows(file, columns.hasTopic()); }
+          if (!hasRows) {
+            table.startRows(file, columns.hasTopic());
+          }
           readRow(sink);
           hasRows = true;
         }
@@ -197,11 +201,17 @@ if (!hasRows) { table.startRows(file, columns.hasTopic()); }
           table.checkValue(
               column, parseValue(table.valueColumns().get(column), columns.values().get(column)));
     }
-if (columns.hasTopic()) {
-  int topic = columns.topic();
-  checkNotEmpty(topic);
-  table.setTopic(valueBits, new String(lines.bytes, fieldStarts[topic], fieldEnds[topic] - fieldStarts[topic], StandardCharsets.UTF_8));
-}
+    if (columns.hasTopic()) {
+      int topic = columns.topic();
+      checkNotEmpty(topic);
+      table.setTopic(
+          valueBits,
+          new String(
+              lines.bytes,
+              fieldStarts[topic],
+              fieldEnds[topic] - fieldStarts[topic],
+              StandardCharsets.UTF_8));
+    }
     if (table.idType() == IdType.STRING) {
       ids.setString(stringId, fieldStarts[id], fieldEnds[id]);
       sink.addRow(stringId, valueBits);

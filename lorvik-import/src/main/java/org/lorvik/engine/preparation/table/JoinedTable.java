@@ -1,8 +1,5 @@
 package org.lorvik.engine.preparation.table;
 
-import org.lorvik.engine.proto.GraphRequirements;
-import org.lorvik.formats.input.IdType;
-import org.lorvik.engine.proto.PreparationResult;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Comparator;
@@ -19,10 +16,13 @@ import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.preparation.task.PreparationTask;
 import org.lorvik.engine.proto.GraphDescriptor;
+import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.InputColumn;
+import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.ProgramSpec;
 import org.lorvik.engine.proto.TableSpec;
 import org.lorvik.engine.proto.UnmatchedRows;
+import org.lorvik.formats.input.IdType;
 import org.lorvik.formats.input.reader.VertexTableInput;
 import org.lorvik.formats.input.schema.VertexTable;
 
@@ -72,28 +72,30 @@ public record JoinedTable(TaskContext context, boolean isSourceFile) {
     return hasSourceWeights() || !getTopics().isEmpty();
   }
 
-/** Returns no topics for the vertex values, and for a source file without that column. */
-List<String> getTopics() {
-  return isSourceFile ? context.requirements().getSourceTopicsList() : List.of();
-}
+  /** Returns no topics for the vertex values, and for a source file without that column. */
+  List<String> getTopics() {
+    return isSourceFile ? context.requirements().getSourceTopicsList() : List.of();
+  }
 
-/** Records the topics by which the stages number the columns. */
-GraphDescriptor addTopics(GraphDescriptor descriptor) {
-  GraphDescriptor.Builder builder = descriptor.toBuilder();
-  getTopics().forEach(name -> builder.addSourceTopicsBuilder().setName(name));
-  return builder.build();
-}
-
-static VertexTableInput createSourceInput(IdType idType, GraphRequirements requirements, VertexTable.@Nullable Topics topics) {
-  return new VertexTableInput(idType,
-     requirements.getSourceWeights() ? List.of(VertexTable.ValueColumn.createOptional("weight", 1)) : List.of(),
-     /* requiresNonNegativeValues= */ true, topics);
-}
+  static VertexTableInput createSourceInput(
+      IdType idType, GraphRequirements requirements, VertexTable.@Nullable Topics topics) {
+    return new VertexTableInput(
+        idType,
+        requirements.getSourceWeights()
+            ? List.of(VertexTable.ValueColumn.createOptional("weight", 1))
+            : List.of(),
+        /* requiresNonNegativeValues= */ true,
+        topics);
+  }
 
   VertexTableInput createInput(StoredGraph graph) {
     if (isSourceFile) {
-      return createSourceInput(graph.getIdType(), context.requirements(),
- context.requirements().getReadsSourceTopics() ? SourceTopics.createNumbering(getTopics()) : null);
+      return createSourceInput(
+          graph.getIdType(),
+          context.requirements(),
+          context.requirements().getReadsSourceTopics()
+              ? SourceTopics.createNumbering(getTopics())
+              : null);
     }
     return new VertexTableInput(
         graph.getIdType(),
@@ -114,12 +116,16 @@ static VertexTableInput createSourceInput(IdType idType, GraphRequirements requi
 
   /**
    * Adds a record (key, value, unit weight + column) per value, so that those of a single column
-   * are stored without weights. A source's row without a weight becomes the value 1, and its topic is its column.
+   * are stored without weights. A source's row without a weight becomes the value 1, and its topic
+   * is its column.
    */
   void addRecords(RecordSink sink, long key, long[] valueBits) throws IOException {
     if (isSourceFile) {
       long topic = getTopics().isEmpty() ? 0 : valueBits[valueBits.length - 1];
-      sink.addRecord(key, hasSourceWeights() ? valueBits[0] : hasSourceTotals() ? Double.doubleToLongBits(1) : 1, RecordSink.UNIT_WEIGHT + topic);
+      sink.addRecord(
+          key,
+          hasSourceWeights() ? valueBits[0] : hasSourceTotals() ? Double.doubleToLongBits(1) : 1,
+          RecordSink.UNIT_WEIGHT + topic);
       return;
     }
     for (int column = 0; column < valueBits.length; column++) {
@@ -185,32 +191,44 @@ static VertexTableInput createSourceInput(IdType idType, GraphRequirements requi
   }
 
   /** Adds the totals of the tasks' sources to {@code descriptor}, or fails the job. */
-void recordSourceTotals(GraphDescriptor.Builder descriptor, PreparationResult results) {
-  int columnCount = getDefaultBits().length;
-  double totalWeight = 0;
-  for (int column = 0; column < columnCount; column++) {
-    BigDecimal sum = BigDecimal.ZERO;
-    long count = 0;
-    for (int index = column; index < results.getSourceWeightSumsCount(); index += columnCount) {
-      sum = sum.add(new BigDecimal(results.getSourceWeightSums(index)));
-      count += getTopics().isEmpty() ? 0 : results.getTopicSourceCounts(index);
-    }
-    String sources = getTopics().isEmpty() ? "the source file " : "the topic '" + getTopics().get(column) + "' of ";
-    if (!getTopics().isEmpty()) {
-      if (count == 0) {
-        throw new JobFailedException("none of the ids in " + sources + getSpec().getLocation() + " is in the graph");
+  void recordSourceTotals(GraphDescriptor.Builder descriptor, PreparationResult results) {
+    int columnCount = getDefaultBits().length;
+    double totalWeight = 0;
+    for (int column = 0; column < columnCount; column++) {
+      BigDecimal sum = BigDecimal.ZERO;
+      long count = 0;
+      for (int index = column; index < results.getSourceWeightSumsCount(); index += columnCount) {
+        sum = sum.add(new BigDecimal(results.getSourceWeightSums(index)));
+        count += getTopics().isEmpty() ? 0 : results.getTopicSourceCounts(index);
       }
-      descriptor.getSourceTopicsBuilder(column).setSourceCount(count).setWeightSum(sum.doubleValue());
+      String sources =
+          getTopics().isEmpty()
+              ? "the source file "
+              : "the topic '" + getTopics().get(column) + "' of ";
+      if (!getTopics().isEmpty()) {
+        if (count == 0) {
+          throw new JobFailedException(
+              "none of the ids in " + sources + getSpec().getLocation() + " is in the graph");
+        }
+        descriptor
+            .addSourceTopicsBuilder()
+            .setName(getTopics().get(column))
+            .setSourceCount(count)
+            .setWeightSum(sum.doubleValue());
+      }
+      if (sum.doubleValue() < MIN_WEIGHT_SUM || sum.doubleValue() > MAX_WEIGHT_SUM) {
+        throw new JobFailedException(
+            "the weights of the graph's vertices in %s must sum to between %s and %s, but sum to %s"
+                .formatted(
+                    sources + getSpec().getLocation(),
+                    MIN_WEIGHT_SUM,
+                    MAX_WEIGHT_SUM,
+                    sum.doubleValue()));
+      }
+      totalWeight += sum.doubleValue();
     }
-    if (sum.doubleValue() < MIN_WEIGHT_SUM || sum.doubleValue() > MAX_WEIGHT_SUM) {
-      throw new JobFailedException(
-          "the weights of the graph's vertices in %s must sum to between %s and %s, but sum to %s"
-              .formatted(sources + getSpec().getLocation(), MIN_WEIGHT_SUM, MAX_WEIGHT_SUM, sum.doubleValue()));
-    }
-    totalWeight += sum.doubleValue();
+    descriptor.setSourceWeightSum(totalWeight);
   }
-  descriptor.setSourceWeightSum(totalWeight);
-}
 
   /** Adds the counts to {@code descriptor}, or fails the job if it cannot run with them. */
   void recordCounts(

@@ -1,33 +1,32 @@
 package org.lorvik.engine.preparation.table;
 
-import org.lorvik.engine.proto.SourceTopic;
-import java.util.Collections;
-import org.lorvik.engine.proto.GraphDescriptor;
-import org.lorvik.engine.proto.GraphRequirements;
-import java.util.HashMap;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.proto.GraphRequirements;
+import org.lorvik.engine.proto.ProgramSpec;
+import org.lorvik.engine.proto.Stage;
+import org.lorvik.engine.proto.StagePlan;
+import org.lorvik.engine.proto.TableSpec;
 import org.lorvik.formats.input.IdType;
-import org.lorvik.formats.input.file.InputFile;
 import org.lorvik.formats.input.InputSplit;
 import org.lorvik.formats.input.InvalidInputException;
 import org.lorvik.formats.input.InvalidValueException;
-import org.lorvik.engine.job.JobFailedException;
-import java.util.List;
-import java.util.Map;
-import org.lorvik.engine.proto.PreparationState;
-import org.lorvik.engine.proto.PreparedGraph;
-import org.lorvik.engine.proto.ProgramSpec;
-import java.util.SortedSet;
-import org.lorvik.engine.proto.Stage;
-import org.lorvik.storage.Storage;
+import org.lorvik.formats.input.file.InputFile;
 import org.lorvik.formats.input.ids.StringId;
-import org.lorvik.engine.proto.TableSpec;
-import java.util.TreeSet;
-import org.lorvik.formats.input.schema.VertexTable;
 import org.lorvik.formats.input.reader.VertexTableInput;
+import org.lorvik.formats.input.schema.VertexTable;
+import org.lorvik.storage.Storage;
+
 /**
  * Finds the topics of a job's source file. They determine the program's declarations, so the leader
- * reads them before the stages. See journal/topic-ranks.md.
+ * loads it again before the first stage runs. See journal/topic-ranks.md.
  */
 public final class SourceTopics {
   private static final int MAX_TOPIC_COUNT = 64;
@@ -35,10 +34,11 @@ public final class SourceTopics {
   private SourceTopics() {}
 
   /**
-   * Returns the topics in ascending order, or none if the file has no such column. The stages report
-   * an error that precedes the file's first row.
+   * Returns the topics in ascending order, or none if the file has no such column. The stages
+   * report an error that precedes the file's first row.
    */
-  public static List<String> readTopics(Storage storage, ProgramSpec program, GraphRequirements requirements) throws IOException {
+  public static List<String> readTopics(
+      Storage storage, ProgramSpec program, GraphRequirements requirements) throws IOException {
     TableSpec spec = program.getSourceFile();
     Map<String, String> options = new HashMap<>(spec.getOptionsMap());
     // The graph's id type is not known yet, and every id is valid as a string.
@@ -46,7 +46,8 @@ public final class SourceTopics {
     Collector collector = new Collector();
     VertexTableInput input = JoinedTable.createSourceInput(IdType.STRING, requirements, collector);
     try {
-      for (InputSplit split : input.planSplits(storage, spec.getLocation(), options, TableInputStage.SPLIT_BYTES)) {
+      for (InputSplit split :
+          input.planSplits(storage, spec.getLocation(), options, TableInputStage.SPLIT_BYTES)) {
         var _ = input.readSplit(storage, split, collector);
       }
     } catch (InvalidInputException exception) {
@@ -57,16 +58,25 @@ public final class SourceTopics {
     return List.copyOf(collector.names);
   }
 
-  /**
- * Like {@link #readTopics}, unless an earlier leader has started to join the file, which may have changed since.
- * {@code stage} and {@code graph} are the job's, or default instances.
- */
-public static List<String> findTopics(Storage storage, ProgramSpec program, GraphRequirements requirements, Stage stage, PreparedGraph graph) throws IOException {
-  GraphDescriptor descriptor = graph.getGraphDescriptor().isEmpty() ? PreparationState.parseFrom(stage.getState()).getGraph() : GraphDescriptor.parseFrom(graph.getGraphDescriptor());
-  return descriptor.getSourceCount() > 0 || descriptor.getSourceTopicsCount() > 0
-     ? descriptor.getSourceTopicsList().stream().map(SourceTopic::getName).toList()
-     : readTopics(storage, program, requirements);
-}
+  /** Returns {@code plan} with the job's topics, which the plan of its first stage reads. */
+  public static StagePlan addTopics(TaskContext context, Stage finishedStage, StagePlan plan)
+      throws IOException {
+    GraphRequirements requirements = context.requirements();
+    if (!requirements.getReadsSourceTopics()) {
+      return plan;
+    }
+    List<String> topics =
+        finishedStage.getTaskCount() == 0 && requirements.getSourceTopicsCount() == 0
+            ? readTopics(context.storage(), context.spec().getRun().getProgram(), requirements)
+            : requirements.getSourceTopicsList();
+    StagePlan.Builder builder = plan.toBuilder();
+    if (plan.hasStage()) {
+      builder.getStageBuilder().addAllSourceTopics(topics);
+    } else {
+      builder.getGraphBuilder().addAllSourceTopics(topics);
+    }
+    return builder.build();
+  }
 
   /** Returns the numbering for a file that must have the ascending {@code names}. */
   static VertexTable.Topics createNumbering(List<String> names) {
@@ -74,7 +84,9 @@ public static List<String> findTopics(Storage storage, ProgramSpec program, Grap
       @Override
       public void startFile(InputFile file, boolean hasColumn) {
         if (hasColumn == names.isEmpty()) {
-          throw file.createError("either all or none of a source file's parts must have a topic column, and they must not change during the job");
+          throw file.createError(
+              "either all or none of a source file's parts must have a topic column, and they must"
+                  + " not change during the job");
         }
       }
 
@@ -82,7 +94,10 @@ public static List<String> findTopics(Storage storage, ProgramSpec program, Grap
       public int getNumber(String name) {
         int number = Collections.binarySearch(names, name);
         if (number < 0) {
-          throw new InvalidValueException("the topic '" + JoinedTable.truncateId(name) + "' was added after the job had started");
+          throw new InvalidValueException(
+              "the topic '"
+                  + JoinedTable.truncateId(name)
+                  + "' was added after the job had started");
         }
         return number;
       }
@@ -104,7 +119,9 @@ public static List<String> findTopics(Storage storage, ProgramSpec program, Grap
     public int getNumber(String name) {
       if (!names.contains(name)) {
         if (names.size() == MAX_TOPIC_COUNT) {
-          throw new InvalidValueException("the topic '%s' exceeds the limit of %d topics; run a job for each %2$d".formatted(JoinedTable.truncateId(name), MAX_TOPIC_COUNT));
+          throw new InvalidValueException(
+              "the topic '%s' exceeds the limit of %d topics; run a job for each %2$d"
+                  .formatted(JoinedTable.truncateId(name), MAX_TOPIC_COUNT));
         }
         names.add(name);
       }
@@ -129,7 +146,8 @@ public static List<String> findTopics(Storage storage, ProgramSpec program, Grap
     /** Ends the scan at the first row without a topic. */
     private void checkColumn() {
       if (isFileWithoutColumn) {
-        throw new InvalidInputException("either all or none of a source file's parts must have a topic column");
+        throw new InvalidInputException(
+            "either all or none of a source file's parts must have a topic column");
       }
     }
   }

@@ -52,7 +52,7 @@ public final class TableInputStage implements PreparationStage {
         PreparationState.newBuilder()
             .setPhase(PreparationPhase.READ_TABLE)
             .setEdgeCount(recordCount)
-            .setGraph(table.addTopics(descriptor))
+            .setGraph(descriptor)
             .setManifest(GraphManifest.newBuilder().setName(table.getName()))
             .setDestination(
                 Manifests.createPrivateReference(

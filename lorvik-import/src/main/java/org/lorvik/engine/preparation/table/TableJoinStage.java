@@ -1,10 +1,10 @@
 package org.lorvik.engine.preparation.table;
 
-import java.util.Arrays;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import org.lorvik.engine.graph.IdMap;
@@ -60,10 +60,13 @@ public final class TableJoinStage implements PreparationStage {
         result = TableWriteStage.writeColumns(task, graph, join::readRange);
       }
       missingSources.scanRecords((id, column, _) -> join.countUnmatchedRow(id, column));
-for (int column = 0; column < join.weightSums.length; column++) {
-  result.addSourceWeightSums(join.weightSums[column].toString()).addTopicSourceCounts(join.sourceCounts[column]);
-}
-return result.addMatchedVertexCounts(join.matchedCount)
+      for (int column = 0; column < join.weightSums.length; column++) {
+        result
+            .addSourceWeightSums(join.weightSums[column].toString())
+            .addTopicSourceCounts(join.sourceCounts[column]);
+      }
+      return result
+          .addMatchedVertexCounts(join.matchedCount)
           .addUnmatchedRows(join.unmatched.describeRows(graph::formatIntegerId))
           .addUnmatchedRows(
               join.outOfRange.describeRows(
@@ -114,8 +117,8 @@ return result.addMatchedVertexCounts(join.matchedCount)
     private final JoinedTable.UnmatchedIds<Long> outOfRange;
     private long matchedCount;
     // By topic.
-private final BigDecimal[] weightSums;
-private final long[] sourceCounts;
+    private final BigDecimal[] weightSums;
+    private final long[] sourceCounts;
 
     RangeJoin(
         JoinedTable table, StoredGraph graph, ShuffleReader rows, RecordSorter missingSources) {
@@ -123,9 +126,9 @@ private final long[] sourceCounts;
       this.table = table;
       this.graph = graph;
       this.rows = rows;
-sourceCounts = new long[Math.max(1, table.getTopics().size())];
-weightSums = new BigDecimal[sourceCounts.length];
-Arrays.fill(weightSums, BigDecimal.ZERO);
+      sourceCounts = new long[Math.max(1, table.getTopics().size())];
+      weightSums = new BigDecimal[sourceCounts.length];
+      Arrays.fill(weightSums, BigDecimal.ZERO);
       unmatched = new JoinedTable.UnmatchedIds<>(table, Long::compare);
       outOfRange = new JoinedTable.UnmatchedIds<>(table, Long::compare);
     }
@@ -135,8 +138,10 @@ Arrays.fill(weightSums, BigDecimal.ZERO);
       try (IdMap.Range ids = graph.getIdMap().loadRange(range);
           NativeBuffer weights =
               NativeBuffer.allocate(
-                  table.hasSourceTotals() ? (long) ids.getIdCount() * sourceCounts.length * Long.BYTES : 0)) {
-weights.getSegment().fill((byte) 0);
+                  table.hasSourceTotals()
+                      ? (long) ids.getIdCount() * sourceCounts.length * Long.BYTES
+                      : 0)) {
+        weights.getSegment().fill((byte) 0);
         BitSet matched = new BitSet(ids.getIdCount());
         rows.readRecords(
             range,
@@ -162,18 +167,17 @@ weights.getSegment().fill((byte) 0);
     }
 
     /** Adds a source's weight to the sum once, and returns its word of the {@link SourceColumn}. */
-    private long addWeight(
-        long id, long bits, NativeBuffer weights, int position, int topic)
+    private long addWeight(long id, long bits, NativeBuffer weights, int position, int topic)
         throws IOException {
       double weight = Double.longBitsToDouble(bits);
       long word = SourceColumn.encodeWeight(weight);
       long index = (long) position * sourceCounts.length + topic;
-long previousWord = NativeMemory.getLong(weights.getAddress(), index);
-if (previousWord == 0) {
-  NativeMemory.setLong(weights.getAddress(), index, word);
-  weightSums[topic] = weightSums[topic].add(new BigDecimal(weight));
-  sourceCounts[topic]++;
-} else if (previousWord != word) {
+      long previousWord = NativeMemory.getLong(weights.getAddress(), index);
+      if (previousWord == 0) {
+        NativeMemory.setLong(weights.getAddress(), index, word);
+        weightSums[topic] = weightSums[topic].add(new BigDecimal(weight));
+        sourceCounts[topic]++;
+      } else if (previousWord != word) {
         throw new JobFailedException(
             "the source file %s has different weights for the id '%s'; keep one row per source"
                 .formatted(table.getSpec().getLocation(), formatId(id)));

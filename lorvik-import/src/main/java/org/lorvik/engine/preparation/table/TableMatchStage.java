@@ -58,14 +58,13 @@ public final class TableMatchStage implements PreparationStage {
     int range = task.getTaskIndex();
     StoredGraph graph = task.openGraph();
     JoinedTable table = JoinedTable.forTask(task);
-long[] valueBits = table.createInput(graph).createValueBits(!table.getTopics().isEmpty());
+    long[] valueBits = table.createInput(graph).createValueBits(!table.getTopics().isEmpty());
     DictionaryScan scan =
         new DictionaryScan(
             Objects.requireNonNull(graph.getDictionary()),
             task.getState().getFirstRangeIndexes(range),
             task.getState().getFirstRangeIndexes(range + 1));
-    var unmatched =
-        new JoinedTable.UnmatchedIds<>(table, StringCursor.STRING_ORDER);
+    var unmatched = new JoinedTable.UnmatchedIds<>(table, StringCursor.STRING_ORDER);
     List<StringFile> files =
         task.getState().getTableRunsList().stream()
             .filter(run -> run.getFirstRange() <= range && range <= run.getLastRange())

@@ -27,7 +27,8 @@ final class TableRowSink implements VertexTable.RowSink, AutoCloseable {
   private static final int VALUE_BYTES = 10;
   private static final int ROW_NUMBER_BYTES = 5;
 
-  private final PreparationTask task; private final JoinedTable table;
+  private final PreparationTask task;
+  private final JoinedTable table;
   private final PreparationResult.Builder result = PreparationResult.newBuilder();
   // Only one of these two receives rows and allocates memory.
   private final RecordSorter records;
@@ -39,7 +40,8 @@ final class TableRowSink implements VertexTable.RowSink, AutoCloseable {
   private int lastRange;
 
   TableRowSink(PreparationTask task) {
-    this.task = task; table = JoinedTable.forTask(task);
+    this.task = task;
+    table = JoinedTable.forTask(task);
     records = RecordSorter.createForShuffle(task, 12);
     strings = new StringTable(task.getMemoryBytes(12));
     firstStrings =

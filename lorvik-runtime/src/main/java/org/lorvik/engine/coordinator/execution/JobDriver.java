@@ -1,9 +1,5 @@
 package org.lorvik.engine.coordinator.execution;
 
-import org.lorvik.engine.proto.PreparedGraph;
-import org.lorvik.engine.proto.ProgramSpec;
-import org.lorvik.engine.preparation.table.SourceTopics;
-import org.lorvik.engine.proto.Stage;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -64,6 +60,8 @@ public final class JobDriver {
   private @Nullable JobMaster master;
   private @Nullable StageDriver stages;
   private @Nullable EpochDriver epochs;
+  // The topics with which the program is loaded, or null while it is loading.
+  private @Nullable List<String> programTopics = List.of();
   private ProgramHeap programHeap = ProgramHeap.getDefaultInstance();
   // Lasts until the leader's call returns, so that no new epoch blocks further threads.
   private boolean isOutputHung;
@@ -96,7 +94,7 @@ public final class JobDriver {
       job.proposeState(JobState.LOADING, "");
     }
     if (job.getSpec().hasRun()) {
-      loadProgram(job.getRun().getProgram(), /* hasTopics= */ false);
+      loadProgram();
     } else {
       startStages(GraphRequirements.getDefaultInstance());
     }
@@ -171,7 +169,10 @@ public final class JobDriver {
     ExecutionState state = machine.getState();
     if (job.getReplicated().hasOutcome() && !(state instanceof Finishing)) {
       machine.enterState(new Finishing());
-    } else if (state instanceof Preparing && epochs != null && job.getReplicated().hasGraph()) {
+    } else if (state instanceof Preparing
+        && programTopics != null
+        && epochs != null
+        && job.getReplicated().hasGraph()) {
       machine.enterState(new Planning());
     }
   }
@@ -201,6 +202,12 @@ public final class JobDriver {
                   : ", which started while this job lacked workers, memory or storage"));
     } else if (!describeHeapShortage().isEmpty()) {
       failures.handleError(ErrorCode.INSUFFICIENT_HEAP, describeHeapShortage());
+    } else if (machine.getState() instanceof Preparing
+        && !getSourceTopics().equals(programTopics)) {
+      // The first stage has found topics, which change the program's declarations.
+      if (programTopics != null) {
+        loadProgram();
+      }
     } else if (machine.getState() instanceof Preparing) {
       Objects.requireNonNull(stages).advanceStages();
     } else if (pinner.advancePinning()) {
@@ -392,37 +399,35 @@ public final class JobDriver {
             job, context, membership, failures, messages, memory, hostSpeeds, requirements);
   }
 
-  /** The source file's topics determine the program's declarations, so it is loaded again with them. */
-private void loadTopics(GraphRequirements requirements) {
-  ProgramSpec program = job.getRun().getProgram();
-  Stage stage = job.getReplicated().getStage();
-  PreparedGraph graph = job.getGraph();
-  failures.runLeaderWork(
-      () -> SourceTopics.findTopics(context.getStorage(), program, requirements, stage, graph),
-      topics -> {
-        if (machine.getState() instanceof Initializing) {
-          Objects.requireNonNull(master).close();
-          loadProgram(program.toBuilder().addAllSourceTopics(topics).build(), /* hasTopics= */ true);
-        }
-      },
-      "cannot read the source file: ");
-}
+  private List<String> getSourceTopics() {
+    return job.getReplicated().hasGraph()
+        ? job.getGraph().getSourceTopicsList()
+        : job.getReplicated().getStage().getSourceTopicsList();
+  }
 
-private void loadProgram(ProgramSpec program, boolean hasTopics) {
+  private void loadProgram() {
+    List<String> topics = getSourceTopics();
+    programTopics = null;
+    if (master != null) {
+      master.close();
+    }
     JobMaster newMaster =
         context
             .getConfig()
             .masterFactory()
-            .createMaster(program, context.getStorage());
+            .createMaster(
+                job.getRun().getProgram().toBuilder().addAllSourceTopics(topics).build(),
+                context.getStorage());
     master = newMaster;
     failures.runLeaderWork(
         newMaster::loadProgram,
         requirements -> {
-if (!(machine.getState() instanceof Initializing)) { return; }
-if (requirements.getReadsSourceTopics() && !hasTopics) {
-  loadTopics(requirements);
-} else {
+          if (machine.getState() instanceof Initializing) {
             startStages(requirements);
+          }
+          if (machine.getState() instanceof Preparing) {
+            programTopics = topics;
+            Objects.requireNonNull(stages).setRequirements(requirements);
             epochs =
                 new EpochDriver(
                     machine,

@@ -64,7 +64,7 @@ public final class StageDriver {
   private final TaskMemory taskMemory;
   private final TaskSpeeds speeds;
   private final JobFailureHandler failures;
-  private final GraphRequirements requirements;
+  private GraphRequirements requirements;
   private final TaskQueue waitingTasks = new TaskQueue();
   private final TaskAttempts attempts;
   private StageLineage lineage = new StageLineage(List.of(), List.of());
@@ -113,6 +113,11 @@ public final class StageDriver {
     attempts = new TaskAttempts(context, membership, messages);
     this.requirements = requirements;
     beginStage();
+  }
+
+  /** Applies to the tasks that start later. */
+  public void setRequirements(GraphRequirements newRequirements) {
+    requirements = newRequirements;
   }
 
   public int getCompletedTaskCount() {
