@@ -41,7 +41,7 @@ final class ProgramOptions {
           "wcc",
           Set.of(),
           "harmonic",
-          Set.of("registers"),
+          Set.of("registers", "iterations"),
           "scc",
           Set.of("sequential_size"));
 
@@ -68,7 +68,7 @@ final class ProgramOptions {
       converter = Converters.NonNegativeInteger.class,
       description =
           "pagerank, cdlp and a jar's program that reads the parameter 'iterations': run N"
-              + " iterations. Others: fail if N supersteps are not enough.")
+              + " iterations. harmonic: ignore distances above N. Others: fail if N supersteps are not enough.")
   private @Nullable Integer iterationCount;
 
   @Option(

@@ -1,5 +1,7 @@
 package org.lorvik.engine.compute;
 
+import org.lorvik.api.DoubleVectorChannel;
+import org.lorvik.api.VectorWidths;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
@@ -119,6 +121,11 @@ final class BatchCursor implements VertexBatch {
     }
   }
 
+@Override
+public void readCombinedMessages(DoubleVectorChannel channel, double[][] target) {
+  ((VectorReader) cursor.getReader(channel.index())).readVectors(firstVertex, vertexCount, scratch.bits(), target);
+}
+
   @Override
   public void sendToNeighbors(DoubleChannel channel, double[] values) {
     long[] bits = scratch.bits();
@@ -137,6 +144,15 @@ final class BatchCursor implements VertexBatch {
       VertexBatch.super.sendToNeighbors(channel, values);
     }
   }
+
+@Override
+public void sendToNeighbors(DoubleVectorChannel channel, double[][] values) {
+  VectorWidths.checkLength(values.length, ((VectorReader) cursor.getReader(channel.index())).wordCount);
+  readOutDegrees(scratch.outDegrees());
+  if (!cursor.getWriter(channel.index()).trySendVectors(firstVertex, vertexCount, scratch.outDegrees(), values)) {
+    VertexBatch.super.sendToNeighbors(channel, values);
+  }
+}
 
   @Override
   public void addToAggregate(DoubleAggregator aggregator, double[] values) {

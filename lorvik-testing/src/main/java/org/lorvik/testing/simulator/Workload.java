@@ -35,7 +35,7 @@ record Workload(Program program, int graphIndex, boolean isClustered) {
   private static final int COMPONENT_COUNT = 5;
 
   /**
-   * The built-in algorithms, {@link ModeProgram}, {@link EagerProgram}, {@link
+   * The built-in algorithms, {@link ModeProgram}, {@link VectorProgram}, {@link EagerProgram}, {@link
    * EarlyDeliveryProgram}, and {@link ApiProgram} without and with order-dependent results.
    */
   enum Program {
@@ -50,7 +50,8 @@ record Workload(Program program, int graphIndex, boolean isClustered) {
     EARLY_DELIVERY,
     API,
     ORDERED_API,
-    LOUVAIN
+    LOUVAIN,
+VECTOR
   }
 
   /** One line of the input. */
@@ -117,6 +118,7 @@ record Workload(Program program, int graphIndex, boolean isClustered) {
       case LOUVAIN -> new Louvain(schema, parameters);
       case EAGER -> new EagerProgram(schema);
       case EARLY_DELIVERY -> new EarlyDeliveryProgram(schema);
+      case VECTOR -> new VectorProgram(schema);
       case MODE -> new ModeProgram(schema);
       case API, ORDERED_API -> new ApiProgram(schema, program == Program.ORDERED_API);
     };

@@ -205,7 +205,7 @@ class SlowUploadTest {
   private static Workload selectWorkload(long seed) {
     // Louvain has too many supersteps.
     List<Workload.Program> programs =
-        List.copyOf(EnumSet.complementOf(EnumSet.of(Workload.Program.LOUVAIN)));
+        List.copyOf(EnumSet.range(Workload.Program.PAGERANK, Workload.Program.ORDERED_API));
     int graphIndex = seed % 3 == 0 ? Workload.MEDIUM_GRAPH : 8;
     return new Workload(programs.get((int) (seed % programs.size())), graphIndex, seed % 4 == 3);
   }

@@ -1,5 +1,6 @@
 package org.lorvik.engine.channel.gather;
 
+import org.lorvik.engine.compute.ChannelInput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -129,7 +130,7 @@ public class GatherExchange extends DirectExchange implements SlotExchange {
   }
 
   @Override
-  protected final @Nullable Ghosts findNeighborValues(
+  protected ChannelInput.@Nullable NeighborValues findNeighborValues(
       int partitionIndex, Partition partition, boolean isDense) {
     return isDense ? inbox.getGhosts(partitionIndex) : null;
   }

@@ -17,20 +17,16 @@ final class LaneLists {
   final long[] weightBits;
   final int[] ends = new int[LANE_COUNT];
 
-  private final int[] indexes = new int[LANE_COUNT * SlicedRows.MAX_SHORT_ROW_LENGTH];
   private final int[] lastIndexes = new int[LANE_COUNT];
-  private final long table;
+  private long table;
   private long widthAddress;
   private long stepAddress;
   private long weightAddress;
 
-  LaneLists(SlicedRows rows, long table, boolean isWeighted) {
-    this.table = table;
-    this.weightBits = new long[isWeighted ? addresses.length : 0];
-    this.widthAddress = rows.getWidthsAddress();
-    this.stepAddress = rows.getStepsAddress();
-    this.weightAddress = rows.getWeightsAddress();
-  }
+  LaneLists(boolean isWeighted) { weightBits = new long[isWeighted ? addresses.length : 0]; }
+
+void startRows(SlicedRows rows, long addressTable) {
+table = addressTable; widthAddress = rows.getWidthsAddress(); stepAddress = rows.getStepsAddress(); weightAddress = rows.getWeightsAddress(); }
 
   /** Empties a lane's list. */
   void clearList(int lane) {
@@ -38,58 +34,53 @@ final class LaneLists {
   }
 
   /** Appends a vector to which no edge function applies. */
-  void addResult(int lane, long address) {
-    if (weightBits.length > 0) {
-      weightBits[ends[lane]] = SlicedRows.NO_WEIGHT_BITS;
-    }
-    addresses[ends[lane]++] = address;
-  }
+void addResult(int lane, long address) { addVector(lane, address, SlicedRows.NO_WEIGHT_BITS); }
+
+void addVector(int lane, long address, long weight) {
+  if (weightBits.length > 0) { weightBits[ends[lane]] = weight; }
+  addresses[ends[lane]++] = address;
+}
 
   /** Appends the next steps, at most a short row's worth. Returns whether the slice has ended. */
   boolean decodeSteps() {
-    int length = 0;
     int code;
-    long step = stepAddress;
-    do {
-      code = NativeMemory.getByte(widthAddress++, 0);
-      int width = code & (Long.SIZE - 1);
-      decodeStep(step, width, length);
-      step += width;
-      length += LANE_COUNT;
-    } while (code >= 0 && length < indexes.length);
-    stepAddress = step;
-    for (int lane = 0; lane < LANE_COUNT; lane++) {
-      appendLane(lane, length);
-    }
-    weightAddress += (long) length * Double.BYTES;
-    if (code < 0) {
-      Arrays.fill(lastIndexes, 0);
-    }
-    return code < 0;
+int stepCount = 0;
+do {
+  code = NativeMemory.getByte(widthAddress++, 0);
+  int width = code & (Long.SIZE - 1);
+  if (weightBits.length > 0) {
+    appendWeights();
   }
+  appendStep(stepAddress, width);
+  stepAddress += width;
+} while (code >= 0 && ++stepCount < SlicedRows.MAX_SHORT_ROW_LENGTH);
+for (int lane = 0; code < 0 && lane < LANE_COUNT; lane++) {
+  lastIndexes[lane] = 0;
+}
+return code < 0;
+}
 
-  private void decodeStep(long step, int width, int offset) {
-    long mask = (1L << width) - 1;
-    for (int lane = 0; lane < LANE_COUNT; lane++) {
-      int bit = lane * width;
-      indexes[offset + lane] = (int) (getLongAtOffset(step, bit >>> 3) >>> (bit & 7) & mask);
-    }
+private void appendWeights() {
+  for (int lane = 0; lane < LANE_COUNT; lane++) {
+    weightBits[ends[lane]] = getLong(weightAddress, lane);
   }
+  weightAddress += LANE_COUNT * Double.BYTES;
+}
 
-  /** Absent vectors are too frequent and too irregular for a branch. */
-  private void appendLane(int lane, int length) {
-    int index = lastIndexes[lane];
-    int end = ends[lane];
-    for (int entry = lane; entry < length; entry += LANE_COUNT) {
-      index += indexes[entry];
-      long address = getLong(table, index);
-      addresses[end] = address;
-      if (weightBits.length > 0) {
-        weightBits[end] = getLong(weightAddress, entry);
-      }
-      end += (int) (-address >>> 63);
-    }
-    lastIndexes[lane] = index;
-    ends[lane] = end;
+/** Absent vectors are too frequent and too irregular for a branch. */
+private void appendStep(long step, int width) {
+  long mask = (1L << width) - 1;
+  long[] lists = addresses;
+  int[] listEnds = ends;
+  int[] indexes = lastIndexes;
+  for (int lane = 0; lane < LANE_COUNT; lane++) {
+    int bit = lane * width;
+    int index = indexes[lane] + (int) (getLongAtOffset(step, bit >>> 3) >>> (bit & 7) & mask);
+    long address = getLong(table, index);
+    int end = listEnds[lane];
+    indexes[lane] = index;
+    lists[end] = address;
+    listEnds[lane] = end + (int) (-address >>> 63);
   }
+}
 }

@@ -1,5 +1,6 @@
 package org.lorvik.engine.channel.vector;
 
+import org.lorvik.engine.compute.ChannelInput;
 import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.channel.gather.GatherChannel;
@@ -60,8 +61,14 @@ final class VectorChannel extends GatherChannel {
           boolean isDense,
           MessageList localList,
           MessageList remoteList) {
-        ((VectorOutbox) outbox).expandVectors(threadIndex, localList, remoteList);
-      }
+        ((VectorOutbox) outbox).expandVectors(threadIndex, context.scratches[threadIndex], remoteList);
+}
+
+@Override
+protected ChannelInput.@Nullable NeighborValues findNeighborValues(int partitionIndex, Partition partition, boolean isDense) {
+  VectorOutbox outbox = (VectorOutbox) partition.getOutbox(getIndex());
+  return isDense || outbox.getFrontierSize() == 0 ? super.findNeighborValues(partitionIndex, partition, isDense) : outbox;
+}
     };
   }
 

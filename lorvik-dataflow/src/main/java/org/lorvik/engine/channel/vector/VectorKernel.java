@@ -1,5 +1,6 @@
 package org.lorvik.engine.channel.vector;
 
+import java.util.Objects;
 import java.lang.invoke.MethodHandles;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,22 +40,12 @@ interface VectorKernel {
       long table,
       long results,
       long rowBits) {
-    DoubleBinaryOperator edgeFunction = channel.getEdgeFunction(threadIndex);
-    VectorKernel kernel =
-        COPIES
-            .get(edgeFunction == null ? Void.class : edgeFunction.getClass())
-            .computeIfAbsent(
-                new Variant(channel.getReducer(), channel.wordCount, edgeFunction != null),
-                variant ->
-                    ClassSpecializer.createCopy(
-                        MethodHandles.lookup(),
-                        VectorKernel.class,
-                        SlicedVectorKernel.class,
-                        variant));
-    DoubleBinaryOperator function = edgeFunction == null ? Double::sum : edgeFunction;
-    try (ScratchBuffer lanes = new ScratchBuffer()) {
-      LaneLists lists = new LaneLists(rows, table, edgeFunction != null);
-      long laneSums =
+    VectorKernel kernel = getKernel(channel, threadIndex);
+DoubleBinaryOperator function = getFunction(channel, threadIndex);
+try (ScratchBuffer lanes = new ScratchBuffer()) {
+LaneLists lists = new LaneLists(channel.hasEdgeFunction());
+lists.startRows(rows, table);
+long laneSums =
           rows.getLongSliceCount() == 0
               ? 0
               : lanes.reserveLongs((long) SlicedRows.LANE_COUNT * channel.wordCount);
@@ -63,6 +54,20 @@ interface VectorKernel {
           .runEdgeLoop(() -> kernel.reduceRows(rows, lists, function, laneSums, results, rowBits));
     }
   }
+
+static VectorKernel getKernel(VectorChannel channel, int threadIndex) {
+  return COPIES.get(getFunction(channel, threadIndex).getClass()).computeIfAbsent(
+    new Variant(channel.getReducer(), channel.wordCount, channel.hasEdgeFunction()),
+    variant -> ClassSpecializer.createCopy(MethodHandles.lookup(), VectorKernel.class, SlicedVectorKernel.class, variant));
+}
+
+/** Returns the edge function, or one that is never called. */
+static DoubleBinaryOperator getFunction(VectorChannel channel, int threadIndex) {
+  return Objects.requireNonNullElse(channel.getEdgeFunction(threadIndex), Double::sum);
+}
+
+/** Combines one edge's message into the result of {@code row}, which is defined if its bit is set, and sets that bit. */
+void pushVector(long vector, double weight, int row, LaneLists lists, DoubleBinaryOperator edgeFunction, long results, long rowBits);
 
   /**
    * Only a weighted variant calls {@code edgeFunction}.

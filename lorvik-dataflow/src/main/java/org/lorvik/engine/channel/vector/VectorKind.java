@@ -15,7 +15,7 @@ import org.lorvik.engine.proto.LayoutMemory;
  */
 public final class VectorKind implements ChannelKind {
   // A point-to-point message of one word costs about as much as this many edges without a vector.
-  private static final int SPARSE_COST_FACTOR = 16;
+  private static final int SPARSE_COST_FACTOR = 8;
   // A ghost's offset, and its slot in the inbox and in the source's subscription.
   private static final int INDEX_BYTES_PER_GHOST = 3 * Character.BYTES;
 
