@@ -15,7 +15,10 @@ import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.engine.program.Reducer;
 
-/** Reduces a partition's vectors: the rows of the layout or its own senders' edges, and then the point-to-point messages. */
+/**
+ * Reduces a partition's vectors: the rows of the layout or its own senders' edges, and then the
+ * point-to-point messages.
+ */
 final class VectorGatherReader extends VectorReader {
   private final VectorChannel vectorChannel;
   private final int threadIndex;
@@ -48,7 +51,9 @@ final class VectorGatherReader extends VectorReader {
       VectorKernel.gatherRows(
           layout.getSlicedRows(), vectorChannel, threadIndex, table, results, receivedBits);
     }
-if (input.neighborValues() instanceof VectorOutbox outbox) { outbox.deliverLocalVectors(threadIndex, results, receivedBits); }
+    if (input.neighborValues() instanceof VectorOutbox outbox) {
+      outbox.deliverLocalVectors(threadIndex, results, receivedBits);
+    }
     if (!input.runs().isEmpty()) {
       int longCount = Math.ceilDiv(vertexCount, Long.BYTES);
       long wordIndexes = scratch.reserveLongs(longCount);

@@ -1,8 +1,8 @@
 package org.lorvik.engine.channel.vector;
 
-import java.util.Objects;
 import java.lang.invoke.MethodHandles;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleBinaryOperator;
 import org.lorvik.engine.compute.ClassSpecializer;
@@ -41,11 +41,11 @@ interface VectorKernel {
       long results,
       long rowBits) {
     VectorKernel kernel = getKernel(channel, threadIndex);
-DoubleBinaryOperator function = getFunction(channel, threadIndex);
-try (ScratchBuffer lanes = new ScratchBuffer()) {
-LaneLists lists = new LaneLists(channel.hasEdgeFunction());
-lists.startRows(rows, table);
-long laneSums =
+    DoubleBinaryOperator function = getFunction(channel, threadIndex);
+    try (ScratchBuffer lanes = new ScratchBuffer()) {
+      LaneLists lists = new LaneLists(channel.hasEdgeFunction());
+      lists.startRows(rows, table);
+      long laneSums =
           rows.getLongSliceCount() == 0
               ? 0
               : lanes.reserveLongs((long) SlicedRows.LANE_COUNT * channel.wordCount);
@@ -55,19 +55,33 @@ long laneSums =
     }
   }
 
-static VectorKernel getKernel(VectorChannel channel, int threadIndex) {
-  return COPIES.get(getFunction(channel, threadIndex).getClass()).computeIfAbsent(
-    new Variant(channel.getReducer(), channel.wordCount, channel.hasEdgeFunction()),
-    variant -> ClassSpecializer.createCopy(MethodHandles.lookup(), VectorKernel.class, SlicedVectorKernel.class, variant));
-}
+  static VectorKernel getKernel(VectorChannel channel, int threadIndex) {
+    return COPIES
+        .get(getFunction(channel, threadIndex).getClass())
+        .computeIfAbsent(
+            new Variant(channel.getReducer(), channel.wordCount, channel.hasEdgeFunction()),
+            variant ->
+                ClassSpecializer.createCopy(
+                    MethodHandles.lookup(), VectorKernel.class, SlicedVectorKernel.class, variant));
+  }
 
-/** Returns the edge function, or one that is never called. */
-static DoubleBinaryOperator getFunction(VectorChannel channel, int threadIndex) {
-  return Objects.requireNonNullElse(channel.getEdgeFunction(threadIndex), Double::sum);
-}
+  /** Returns the edge function, or one that is never called. */
+  static DoubleBinaryOperator getFunction(VectorChannel channel, int threadIndex) {
+    return Objects.requireNonNullElse(channel.getEdgeFunction(threadIndex), Double::sum);
+  }
 
-/** Combines one edge's message into the result of {@code row}, which is defined if its bit is set, and sets that bit. */
-void pushVector(long vector, double weight, int row, LaneLists lists, DoubleBinaryOperator edgeFunction, long results, long rowBits);
+  /**
+   * Combines one edge's message into the result of {@code row}, which is defined if its bit is set,
+   * and sets that bit.
+   */
+  void pushVector(
+      long vector,
+      double weight,
+      int row,
+      LaneLists lists,
+      DoubleBinaryOperator edgeFunction,
+      long results,
+      long rowBits);
 
   /**
    * Only a weighted variant calls {@code edgeFunction}.
