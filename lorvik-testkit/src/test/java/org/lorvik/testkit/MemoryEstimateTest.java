@@ -3,6 +3,8 @@ package org.lorvik.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -14,6 +16,7 @@ import org.lorvik.api.Combiner;
 import org.lorvik.api.Direction;
 import org.lorvik.api.LongChannel;
 import org.lorvik.api.LongProperty;
+import org.lorvik.api.LongVectorChannel;
 import org.lorvik.api.Parameters;
 import org.lorvik.api.Schema;
 import org.lorvik.api.Vertex;
@@ -45,7 +48,9 @@ class MemoryEstimateTest {
     "monotone, 4",
     "histogram, 1",
     "histogram, 4",
-    "label, 1"
+    "label, 1",
+    "vector, 1",
+    "always-dense vector, 1"
   })
   void estimateCoversThePeak(String kind, int channelCount) throws IOException {
     LocalJob input =
@@ -115,12 +120,23 @@ class MemoryEstimateTest {
     private final String kind;
     private final LongProperty value;
     private final List<LongChannel> channels;
+    private final List<LongVectorChannel> vectorChannels = new ArrayList<>();
+    private final long[] vector = new long[4];
 
     public Sender(Schema schema, Parameters parameters) {
       kind = parameters.getString("kind");
       value = schema.addLongProperty("value");
+      int channelCount = (int) parameters.getLong("channels", 1);
+      ChannelOptions options = ChannelOptions.toNeighbors(Direction.OUT).withCombiner(Combiner.MIN);
+      while (kind.endsWith("vector") && vectorChannels.size() < channelCount) {
+        vectorChannels.add(
+            schema.addLongVectorChannel(
+                "vectors",
+                vector.length,
+                kind.equals("vector") ? options : options.withAlwaysDense()));
+      }
       channels =
-          IntStream.range(0, (int) parameters.getLong("channels", 1))
+          IntStream.range(vectorChannels.size(), channelCount)
               .mapToObj(index -> addChannel(schema, "channel" + index))
               .toList();
     }
@@ -131,6 +147,10 @@ class MemoryEstimateTest {
       // No message improves the smallest value.
       vertex.setValue(value, kind.equals("monotone") ? Long.MIN_VALUE : bits);
       boolean isRareSender = vertex.getId() % 256 == 0;
+      for (LongVectorChannel channel : vectorChannels) {
+        Arrays.setAll(vector, _ -> vertex.getRandom().nextLong());
+        vertex.sendToNeighbors(channel, vector);
+      }
       for (LongChannel channel : channels) {
         if (kind.equals("direct")) {
           if (isRareSender) {

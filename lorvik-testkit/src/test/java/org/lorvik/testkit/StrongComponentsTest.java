@@ -47,7 +47,7 @@ class StrongComponentsTest {
     int vertexCount = 1 + random.nextInt(120);
     graph.addVertex(Long.MAX_VALUE);
     for (int count = random.nextInt(3 * vertexCount); count >= 0; count--) {
-      long source = random.nextInt(vertexCount) - 9;
+      long source = random.nextInt(vertexCount) - 9L;
       Graphs.addEdgeWithVertices(
           graph,
           source,

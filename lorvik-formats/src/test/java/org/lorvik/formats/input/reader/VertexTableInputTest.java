@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.lorvik.formats.input.IdType;
 import org.lorvik.formats.input.InputSplit;
 import org.lorvik.formats.input.InvalidInputException;
+import org.lorvik.formats.input.file.InputFile;
 import org.lorvik.formats.input.ids.StringId;
 import org.lorvik.formats.input.parquet.ParquetFiles;
 import org.lorvik.formats.input.schema.VertexTable;
@@ -120,6 +121,42 @@ class VertexTableInputTest {
     assertThat(readText(PAIRS, "a.org 0.5 3.0\n")).containsExactly("a.org=0.5=3");
     assertThat(readText(SEEDS, "URL\na.org/x,y\nb.org\n")).containsExactly("a.org/x,y", "b.org");
     assertThat(readText(SEEDS, "note,url\ngood,a.org\n")).containsExactly("a.org");
+  }
+
+  @Test
+  void readsOptionalTopics() throws IOException {
+    var table =
+        new VertexTableInput(
+            IdType.INTEGER,
+            List.of(ValueColumn.createOptional("weight", 1)),
+            true,
+            new VertexTable.Topics() {
+              @Override
+              public void startFile(InputFile file, boolean hasColumn) {}
+
+              @Override
+              public int getNumber(String name) {
+                return name.length();
+              }
+            });
+    assertThat(readText(table, "Topic,id,weight\n\"a b\",7,0.5\n")).containsExactly("7=0.5=3");
+    assertThat(readText(table, "id,topic\n7,ab\n")).containsExactly("7=1.0=2");
+    assertThat(readText(table, "id,weight\n7,3\n")).containsExactly("7=3.0");
+    assertThat(readText(table, "7 abcd\n", "topic_column=2")).containsExactly("7=1.0=4");
+    assertThat(readText(table, "user,tag\n7,a\n", "topic_column=tag")).containsExactly("7=1.0=1");
+    assertThat(readText(table, "id,topic\n7,a\n", "topic_column=none")).containsExactly("7=1.0");
+    assertThat(readRows(table, "a", ParquetFiles.writeRow("topic,id", 123, 7), Map.of(), 9999))
+        .containsExactly("7=1.0=3");
+    assertThat(
+            readRows(
+                table,
+                "topic=ab/a",
+                ParquetFiles.writeRow("id", 7),
+                Map.of("topic_column", "topic"),
+                9999))
+        .containsExactly("7=1.0=2");
+    assertFails(table, "id,topic,weight\n7,,1\n", "field 2 is empty");
+    assertFails(table, "id,topic,TOPIC\n7,a,b\n", "set the option topic_column");
   }
 
   @Test
@@ -304,7 +341,7 @@ class VertexTableInputTest {
     return IntStream.range(0, bits.length)
         .mapToObj(
             column ->
-                table.valueColumns().get(column).isDouble()
+                column < table.valueColumns().size() && table.valueColumns().get(column).isDouble()
                     ? "=" + Double.longBitsToDouble(bits[column])
                     : "=" + bits[column])
         .collect(Collectors.joining());
