@@ -163,6 +163,9 @@ public final class TextVertexRows {
   }
 
   private static boolean requiresValues(VertexTable table, InputFile file) {
+    if (table.topics() != null && !file.options.getValue("topic_column").matches("|none")) {
+      return true;
+    }
     return table.hasOptionalColumn()
         ? !file.options.getValue("value_columns").matches("|none")
         : !table.valueColumns().isEmpty();
