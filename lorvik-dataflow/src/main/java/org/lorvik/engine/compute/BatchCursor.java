@@ -25,13 +25,16 @@ import org.lorvik.engine.program.Reducer;
 final class BatchCursor implements VertexBatch {
   /** One thread's arrays for the messages of a batch. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Scratch(int[] outDegrees, long[] bits, long[] digestInputs) {
+  record Scratch(int[] outDegrees, long[] bits) {
     Scratch() {
-      this(new int[MAX_VERTEX_COUNT], new long[MAX_VERTEX_COUNT], new long[MAX_VERTEX_COUNT]);
+      this(new int[MAX_VERTEX_COUNT], new long[MAX_VERTEX_COUNT]);
     }
   }
 
+  private static final long INFINITY_BITS = Double.doubleToLongBits(Double.POSITIVE_INFINITY);
+
   private final VertexCursor cursor;
+  private final boolean hashesSingleSends;
   private final Partition partition;
   private final long outDegrees;
   private final Scratch scratch;
@@ -39,7 +42,8 @@ final class BatchCursor implements VertexBatch {
   // 0 after the last batch, so that a batch that the program has kept accesses no memory.
   private int vertexCount;
 
-  BatchCursor(VertexCursor cursor, Partition partition, Scratch scratch) {
+  BatchCursor(VertexCursor cursor, Partition partition, Scratch scratch, boolean hashesSingleSends) {
+ this.hashesSingleSends = hashesSingleSends;
     this.cursor = cursor;
     this.partition = partition;
     this.outDegrees = partition.getTopology().getVertices().getOutDegreesAddress();
@@ -121,12 +125,9 @@ final class BatchCursor implements VertexBatch {
 
   @Override
   public void sendToNeighbors(DoubleChannel channel, double[] values) {
-    long[] bits = scratch.bits();
-    for (int index = 0; index < vertexCount; index++) {
-      bits[index] = Double.doubleToLongBits(values[index]);
-    }
-    if (!trySendColumn(channel.index())) {
-      VertexBatch.super.sendToNeighbors(channel, values);
+    // Only the calls per vertex canonicalize a NaN.
+    if (!tryCopyBits(values, scratch.bits(), vertexCount) || !trySendColumn(channel.index())) {
+VertexBatch.super.sendToNeighbors(channel, values);
     }
   }
 
@@ -151,7 +152,21 @@ final class BatchCursor implements VertexBatch {
     cursor.contributions[aggregator.index()] = Double.doubleToRawLongBits(sum);
   }
 
+  /** Returns false if a value is NaN. The JIT compiler vectorizes this loop, which has no branch. */
+  private static boolean tryCopyBits(double[] values, long[] target, int count) {
+    long signBits = 0;
+    for (int index = 0; index < count; index++) {
+      long bits = Double.doubleToRawLongBits(values[index]);
+      target[index] = bits;
+      signBits |= INFINITY_BITS - (bits & Long.MAX_VALUE);
+    }
+    return signBits >= 0;
+  }
+
   private boolean trySendColumn(int channel) {
+    if (hashesSingleSends) {
+      return false;
+    }
     readOutDegrees(scratch.outDegrees());
     return cursor.getWriter(channel).trySendColumn(firstVertex, vertexCount, scratch);
   }

@@ -94,7 +94,7 @@ final class ChannelWriter {
 
   /**
    * Does what {@link #sendToNeighbors} does for each vertex of a batch, if the column can take all
-   * their values. Otherwise it changes nothing, and returns false.
+   * their values. Otherwise it changes only {@code batch}, and returns false. The digest differs from that of those calls.
    */
   boolean trySendColumn(int firstVertex, int count, BatchCursor.Scratch batch) {
     boolean isColumnEmpty = frontierSize == batchFrontierSize && firstVertex >= batchEnd;
@@ -103,17 +103,12 @@ final class ChannelWriter {
         || sourceFunction != null
         || !usesOnlyOutEdges
         || !isColumnEmpty
-        || hasUnstorableValue(batch.bits(), count)) {
+        || (needsPositiveValues && hasUnstorableValue(batch.bits(), count))
+        || !trySelectSenders(batch.outDegrees(), batch.bits(), count, absentBits)) {
       return false;
     }
-    int senderCount = selectSenders(firstVertex, count, batch);
-    long newDigest = digest;
-    long[] digestInputs = batch.digestInputs();
-    for (int index = 0; index < senderCount; index++) {
-      newDigest = Digests.addToHash(newDigest, digestInputs[index]);
-    }
-    digest = newDigest;
-    frontierSize += senderCount + (long) sumOutDegrees(batch.outDegrees(), count);
+    digest = Digests.addToHash(digest, Digests.hashBatch(batch.bits(), count) + firstVertex);
+    frontierSize += computeFrontierSize(batch.outDegrees(), count);
     batchFrontierSize = frontierSize;
     batchEnd = firstVertex + count;
     MemorySegment target =
@@ -163,31 +158,25 @@ final class ChannelWriter {
   }
 
   /**
-   * Makes the values of vertices without edges absent, lists the others' digest inputs, and returns
-   * their count. Those vertices are too frequent and too irregular for a branch.
+   * Makes the values of vertices without edges absent. Returns false if a value already was. The JIT compiler vectorizes this loop, which has no branch.
    */
-  private int selectSenders(int firstVertex, int count, BatchCursor.Scratch batch) {
-    int[] outDegrees = batch.outDegrees();
-    long[] bits = batch.bits();
-    long[] digestInputs = batch.digestInputs();
-    long absent = absentBits;
-    int senderCount = 0;
+  private static boolean trySelectSenders(int[] outDegrees, long[] bits, int count, long absent) {
+    long signBits = -1;
     for (int index = 0; index < count; index++) {
-      int mask = -outDegrees[index] >> 31;
-      digestInputs[senderCount] = bits[index] + firstVertex + index;
-      senderCount -= mask;
-      bits[index] = absent ^ ((absent ^ bits[index]) & mask);
+      long difference = bits[index] ^ absent;
+      signBits &= difference | -difference;
+      bits[index] = absent ^ (difference & (-outDegrees[index] >> 31));
     }
-    return senderCount;
+    return signBits < 0;
   }
 
-  /** A partition has fewer than 2^31 out-edges. */
-  private static int sumOutDegrees(int[] outDegrees, int count) {
-    int sum = 0;
+  /** Counts the senders and their edges. A partition has fewer than 2^31 out-edges. */
+  private static long computeFrontierSize(int[] outDegrees, int count) {
+    int size = 0;
     for (int index = 0; index < count; index++) {
-      sum += outDegrees[index];
+      size += outDegrees[index] + Math.min(outDegrees[index], 1);
     }
-    return sum;
+    return Integer.toUnsignedLong(size);
   }
 
   private int getCopyCount(long bits) {

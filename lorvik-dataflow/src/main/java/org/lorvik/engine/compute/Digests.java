@@ -1,10 +1,15 @@
 package org.lorvik.engine.compute;
 
+import org.lorvik.api.VertexBatch;
+import java.util.stream.LongStream;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.formats.generator.SplitMix;
 
 /** Hashes what a superstep produced, so that a redo with another result is detected. */
 public final class Digests {
+  private static final long[] BATCH_MULTIPLIERS =
+      LongStream.range(0, VertexBatch.MAX_VERTEX_COUNT).map(index -> SplitMix.mixBits((index + 1) * SplitMix.INCREMENT) | 1).toArray();
+
   private Digests() {}
 
   /** A fast, order-dependent step of a hash that {@link SplitMix#mixBits} finishes. */
@@ -17,6 +22,15 @@ public final class Digests {
     long hash = 0;
     for (int vertex = 0; vertex < vertexCount; vertex++) {
       hash = addToHash(hash, NativeMemory.getLong(values, vertex) + vertex);
+    }
+    return hash;
+  }
+
+/** Returns a hash of the first {@code count} values of a batch, in a loop that is vectorized. */
+  static long hashBatch(long[] values, int count) {
+    long hash = 0;
+    for (int index = 0; index < count; index++) {
+      hash += (values[index] ^ values[index] >>> Integer.SIZE) * BATCH_MULTIPLIERS[index];
     }
     return hash;
   }

@@ -48,6 +48,7 @@ public final class ProgramSchema implements Schema {
   private final List<RequiredVertices> unresolvedSets = new ArrayList<>();
   private final ProgramColumns columns;
   private final boolean hasFullPrecision;
+  private final boolean hashesSingleSends;
   private int globalCount;
   private int superstepLimit;
   private boolean isSealed;
@@ -60,6 +61,12 @@ public final class ProgramSchema implements Schema {
   ProgramSchema(ProgramSpec spec) {
     columns = new ProgramColumns(spec);
     hasFullPrecision = spec.getFullPrecision();
+    hashesSingleSends = spec.getHashesSingleSends();
+  }
+
+  /** Returns whether a batch must send per vertex, which gives the digests of earlier releases. */
+  public boolean hashesSingleSends() {
+    return hashesSingleSends;
   }
 
   @Override

@@ -26,11 +26,15 @@ public final class SlicedRows {
   /** Marks the width of a slice's last step, which makes that byte negative. */
   public static final int LAST_STEP_FLAG = 0x80;
 
+  /** Selects the width from a step's byte. */
+  public static final int WIDTH_MASK = 0x3f;
+
   static final int HEADER_BYTES = 32;
 
   private final int rowCount;
   private final int sliceCount;
   private final int longSliceCount;
+  private final int stepCount;
   private final int maxIndex;
 
   private final long rowsAddress;
@@ -61,6 +65,7 @@ public final class SlicedRows {
     this.rowCount = rowCount;
     this.sliceCount = sliceCount;
     this.longSliceCount = longSliceCount;
+    this.stepCount = stepCount;
     this.maxIndex = maxIndex;
     long laneRowCount = longSliceCount + (long) (sliceCount - longSliceCount) * LANE_COUNT;
     int rowBytes = isWide() ? Integer.BYTES : Character.BYTES;
@@ -82,7 +87,11 @@ public final class SlicedRows {
     return longSliceCount;
   }
 
-  /** Returns whether an index or a row number exceeds 16 bits. */
+  public int getStepCount() {
+ return stepCount;
+}
+
+/** Returns whether an index or a row number exceeds 16 bits. */
   public boolean isWide() {
     return Math.max(maxIndex, rowCount - 1) > Character.MAX_VALUE;
   }

@@ -117,8 +117,13 @@ public final class BufferManager {
 
   /** Returns whether a quarter of the limit is free, so that an optional index evicts nothing. */
   public boolean hasSpareMemory() {
+    return getUsedBytes() < getLimitBytes() / 4 * 3;
+  }
+
+  /** Returns the size of all buffers, resident or not. */
+  public long getUsedBytes() {
     try (var _ = lock.acquireLock()) {
-      return store.getUsedBytes() < getLimitBytes() / 4 * 3;
+      return store.getUsedBytes();
     }
   }
 

@@ -7,14 +7,27 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Whether this processor executes {@link Long#expand} in a few cycles. */
+/** Whether this processor executes {@link Long#expand} in a few cycles, and its replacement by shifts. */
 final class BitDeposit {
   static final boolean IS_FAST = isFast(readProcessorLines());
 
   // Earlier AMD processors have the instruction only as microcode.
   private static final int ZEN_3_FAMILY = 25;
 
+  /** The lowest bit of each of a word's four lanes. */
+  static final long QUAD_UNITS = 0x0001_0001_0001_0001L;
+
+  static final long LOW_HALF = 0xffff_ffffL;
+  private static final long LOW_QUARTERS = 0x0000_ffff_0000_ffffL;
+
   private BitDeposit() {}
+
+  /** Moves the lowest four fields of {@code width} bits to the four lanes of a word. */
+  static long spreadQuad(long fields, int width) {
+    long pairs = (fields & LOW_HALF) | fields >>> (2 * width) << Integer.SIZE;
+    long quad = (pairs & LOW_QUARTERS) | (pairs >>> width & LOW_QUARTERS) << Character.SIZE;
+    return quad & ((QUAD_UNITS << width) - QUAD_UNITS);
+  }
 
   /** Takes the lines of one processor in /proc/cpuinfo. */
   static boolean isFast(List<String> lines) {

@@ -27,16 +27,10 @@ final class CombinedGatherReader extends CombinedReader {
   @Override
   protected void initializeResults(Partition partition, ChannelInput input) {
     if (input.neighborValues() instanceof Ghosts ghosts) {
-      PartitionTopology topology = partition.getTopology();
       long values = gather.collectValues(partition, ghosts, gatherScratch);
-      reserveResults(topology.getVertexCount());
-      GatherKernel.gatherRows(
-          topology.getLayout(gather.getLayoutKey()).getSlicedRows(),
-          channel,
-          threadIndex,
-          values,
-          results);
-    } else {
+      reserveResults(partition.getTopology().getVertexCount());
+      gather.getOutbox(partition).gatherMessages(threadIndex, values, results);
+} else {
       super.initializeResults(partition, input);
     }
   }

@@ -12,12 +12,20 @@ import org.lorvik.engine.program.Reducer;
 
 /** Reduces each row of a layout over an array of values, in an order that the layout fixes. */
 interface GatherKernel {
+  /** How the steps of some rows hold their indexes. */
+  enum Form {
+    NARROW,
+    WIDE,
+    /** As {@link UnpackedSteps}. */
+    UNPACKED
+  }
+
   /**
    * The constants of one compiled copy of the kernel.
    *
    * @param usesBitDeposit whether steps are decoded by {@link Long#expand}, or else by shifts
    */
-  record Variant(Reducer reducer, boolean isWide, boolean isWeighted, boolean usesBitDeposit) {}
+  record Variant(Reducer reducer, Form form, boolean isWeighted, boolean usesBitDeposit) {}
 
   /** The copies for each edge function's class. They are unloaded with that class. */
   ClassValue<Map<Variant, GatherKernel>> COPIES =
@@ -29,17 +37,18 @@ interface GatherKernel {
       };
 
   /** Writes one value per row to {@code results}: the absent bits if the row has no message. */
-  static void gatherRows(
-      SlicedRows rows, BoundChannel channel, int threadIndex, long values, long results) {
+  static void gatherRows(SlicedRows rows, UnpackedSteps cache, BoundChannel channel, int threadIndex, long values, long results) {
     Reducer reducer = channel.getReducer();
     DoubleBinaryOperator edgeFunction = channel.getEdgeFunction(threadIndex);
-    GatherKernel kernel =
-        getKernel(
+    long unpacked = edgeFunction == null ? cache.pinSteps(rows) : 0;
+    Form form = unpacked != 0 ? Form.UNPACKED : rows.isWide() ? Form.WIDE : Form.NARROW;
+    long steps = unpacked != 0 ? unpacked : rows.getStepsAddress();
+    GatherKernel kernel = getKernel(
             edgeFunction == null ? Void.class : edgeFunction.getClass(),
-            new Variant(reducer, rows.isWide(), edgeFunction != null, BitDeposit.IS_FAST));
+            new Variant(reducer, form, edgeFunction != null, BitDeposit.IS_FAST));
     NativeMemory.fillLongs(results, rows.getRowCount(), reducer.getAbsentBits());
     DoubleBinaryOperator function = edgeFunction == null ? Double::sum : edgeFunction;
-    channel.getSpec().runEdgeLoop(() -> kernel.reduceRows(rows, function, values, results));
+    channel.getSpec().runEdgeLoop(() -> kernel.reduceRows(rows, steps, function, values, results));
   }
 
   static GatherKernel getKernel(Class<?> edgeFunctionClass, Variant variant) {
@@ -53,5 +62,5 @@ interface GatherKernel {
   }
 
   /** Reduces the non-empty rows. Only a weighted variant calls {@code edgeFunction}. */
-  void reduceRows(SlicedRows rows, DoubleBinaryOperator edgeFunction, long values, long results);
+  void reduceRows(SlicedRows rows, long steps, DoubleBinaryOperator edgeFunction, long values, long results);
 }

@@ -22,10 +22,10 @@ final class SlicePosition {
   private int firstSlice;
   private int sliceCount;
 
-  SlicePosition(SlicedRows rows) {
+  SlicePosition(SlicedRows rows, long steps) {
     this.rows = rows;
     widthAddress = rows.getWidthsAddress();
-    stepAddress = rows.getStepsAddress();
+    stepAddress = steps;
     weightAddress = rows.getWeightsAddress();
     rowAddress = rows.getRowsAddress();
   }

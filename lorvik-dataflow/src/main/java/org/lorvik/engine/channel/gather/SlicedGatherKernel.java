@@ -1,5 +1,8 @@
 package org.lorvik.engine.channel.gather;
 
+import static org.lorvik.engine.channel.gather.BitDeposit.QUAD_UNITS;
+import static org.lorvik.engine.channel.gather.BitDeposit.LOW_HALF;
+import static java.lang.Integer.toUnsignedLong;
 import static java.lang.Double.doubleToRawLongBits;
 import static java.lang.Double.longBitsToDouble;
 import static org.lorvik.engine.graph.SlicedRows.LANE_COUNT;
@@ -31,24 +34,19 @@ final class SlicedGatherKernel implements GatherKernel {
   // A word holds the indexes of two lanes, or of four unless they are wide. These are its lanes'
   // lowest bits.
   private static final long PAIR_UNITS = 0x0000_0001_0000_0001L;
-  private static final long QUAD_UNITS = 0x0001_0001_0001_0001L;
-  private static final long LOW_HALF = 0xffff_ffffL;
-  private static final long LOW_QUARTERS = 0x0000_ffff_0000_ffffL;
-
-  // By width, the bits of a word's lanes that a difference can have.
-  private static final long[] FIELD_MASKS = new long[Long.SIZE];
+  // By a step's code, the bits of a word's lanes that a difference can have.
+  private static final long[] FIELD_MASKS = new long[1 << Byte.SIZE];
 
   static {
-    long units = VARIANT.isWide() ? PAIR_UNITS : QUAD_UNITS;
-    for (int width = 0; width < FIELD_MASKS.length; width++) {
-      FIELD_MASKS[width] = (units << width) - units;
+    long units = VARIANT.form() == Form.WIDE ? PAIR_UNITS : QUAD_UNITS;
+    for (int code = 0; code < FIELD_MASKS.length; code++) {
+      FIELD_MASKS[code] = (units << (code & SlicedRows.WIDTH_MASK)) - units;
     }
   }
 
   @Override
-  public void reduceRows(
-      SlicedRows rows, DoubleBinaryOperator function, long values, long results) {
-    SlicePosition position = new SlicePosition(rows);
+  public void reduceRows(SlicedRows rows, long steps, DoubleBinaryOperator function, long values, long results) {
+ SlicePosition position = new SlicePosition(rows, steps);
     while (position.hasSlice()) {
       int laneCount = position.startBlock();
       reduceBlock(position, laneCount, function, values);
@@ -59,9 +57,12 @@ final class SlicedGatherKernel implements GatherKernel {
   private static void reduceBlock(
       SlicePosition position, int laneCount, DoubleBinaryOperator function, long values) {
     double[] lanes = position.lanes;
+    // An access with a constant address and an unsigned offset takes the fewest instructions.
     long widths = position.widthAddress;
-    long step = position.stepAddress;
-    long weight = position.weightAddress;
+    long steps = position.stepAddress;
+    long weights = position.weightAddress;
+    int stepIndex = 0;
+    int stepOffset = 0;
     for (int firstLane = 0; firstLane < laneCount; firstLane += LANE_COUNT) {
       double lane0 = ABSENT;
       double lane1 = ABSENT;
@@ -78,45 +79,35 @@ final class SlicedGatherKernel implements GatherKernel {
       int code;
       // Most slices are short, and a loop that the compiler cannot count has no set-up cost.
       do {
-        code = NativeMemory.getByte(widths++, 0);
-        int width = code & (Long.SIZE - 1);
-        long mask = FIELD_MASKS[width];
-        long half = width >> 1;
-        word0 += spreadFields(getLongAtOffset(step, 0), width, mask);
-        word2 += spreadFields(getLongAtOffset(step, half), width, mask);
-        if (VARIANT.isWide()) {
-          int shift = 2 * width & 4;
-          word1 += spreadFields(getLongAtOffset(step, half >> 1) >>> shift, width, mask);
-          word3 += spreadFields(getLongAtOffset(step, half + (half >> 1)) >>> shift, width, mask);
+        code = Byte.toUnsignedInt(NativeMemory.getByte(widths, toUnsignedLong(stepIndex)));
+        long step = toUnsignedLong(stepOffset);
+        if (VARIANT.form() == Form.UNPACKED) {
+          stepOffset += UnpackedSteps.STEP_BYTES / Character.BYTES;
+        } else {
+          int width = code & SlicedRows.WIDTH_MASK;
+          long mask = FIELD_MASKS[code];
+          int half = width >> 1;
+          word0 += spreadFields(getLongAtOffset(steps, step), width, mask);
+          word2 += spreadFields(getLongAtOffset(steps, step + half), width, mask);
+          if (VARIANT.form() == Form.WIDE) {
+            int shift = 2 * width & 4;
+            long quarter = step + (half >> 1);
+            word1 += spreadFields(getLongAtOffset(steps, quarter) >>> shift, width, mask);
+            word3 += spreadFields(getLongAtOffset(steps, quarter + half) >>> shift, width, mask);
+          }
+          stepOffset += width;
         }
-        step += width;
-        lane0 =
-            combineValues(
-                lane0, readMessage(getIndex(word0, word0, 0), weight, 0, function, values));
-        lane1 =
-            combineValues(
-                lane1, readMessage(getIndex(word0, word0, 1), weight, 1, function, values));
-        lane2 =
-            combineValues(
-                lane2, readMessage(getIndex(word0, word1, 2), weight, 2, function, values));
-        lane3 =
-            combineValues(
-                lane3, readMessage(getIndex(word0, word1, 3), weight, 3, function, values));
-        lane4 =
-            combineValues(
-                lane4, readMessage(getIndex(word2, word2, 4), weight, 4, function, values));
-        lane5 =
-            combineValues(
-                lane5, readMessage(getIndex(word2, word2, 5), weight, 5, function, values));
-        lane6 =
-            combineValues(
-                lane6, readMessage(getIndex(word2, word3, 6), weight, 6, function, values));
-        lane7 =
-            combineValues(
-                lane7, readMessage(getIndex(word2, word3, 7), weight, 7, function, values));
-        weight += WEIGHT_STEP_BYTES;
-      } while (code >= 0);
-      lanes[firstLane] = lane0;
+        long weight = toUnsignedLong(stepIndex++) * LANE_COUNT;
+lane0 = combineValues(lane0, readMessage(getIndex(steps, step, word0, word0, 0), weights, weight + 0, function, values));
+lane1 = combineValues(lane1, readMessage(getIndex(steps, step, word0, word0, 1), weights, weight + 1, function, values));
+lane2 = combineValues(lane2, readMessage(getIndex(steps, step, word0, word1, 2), weights, weight + 2, function, values));
+lane3 = combineValues(lane3, readMessage(getIndex(steps, step, word0, word1, 3), weights, weight + 3, function, values));
+lane4 = combineValues(lane4, readMessage(getIndex(steps, step, word2, word2, 4), weights, weight + 4, function, values));
+lane5 = combineValues(lane5, readMessage(getIndex(steps, step, word2, word2, 5), weights, weight + 5, function, values));
+lane6 = combineValues(lane6, readMessage(getIndex(steps, step, word2, word3, 6), weights, weight + 6, function, values));
+lane7 = combineValues(lane7, readMessage(getIndex(steps, step, word2, word3, 7), weights, weight + 7, function, values));
+} while (code < SlicedRows.LAST_STEP_FLAG);
+lanes[firstLane] = lane0;
       lanes[firstLane + 1] = lane1;
       lanes[firstLane + 2] = lane2;
       lanes[firstLane + 3] = lane3;
@@ -125,9 +116,9 @@ final class SlicedGatherKernel implements GatherKernel {
       lanes[firstLane + 6] = lane6;
       lanes[firstLane + 7] = lane7;
     }
-    position.widthAddress = widths;
-    position.stepAddress = step;
-    position.weightAddress = weight;
+    position.widthAddress += toUnsignedLong(stepIndex);
+    position.stepAddress += toUnsignedLong(stepOffset) * (VARIANT.form() == Form.UNPACKED ? Character.BYTES : 1);
+    position.weightAddress += toUnsignedLong(stepIndex) * WEIGHT_STEP_BYTES;
   }
 
   /** Moves the lowest fields of {@code width} bits to the lanes of a word. */
@@ -135,24 +126,24 @@ final class SlicedGatherKernel implements GatherKernel {
     if (VARIANT.usesBitDeposit()) {
       return Long.expand(fields, mask);
     }
-    if (VARIANT.isWide()) {
-      return ((fields & LOW_HALF) | fields >>> width << Integer.SIZE) & mask;
+    if (VARIANT.form() == Form.WIDE) { return ((fields & LOW_HALF) | fields >>> width << Integer.SIZE) & mask;
     }
-    long pairs = (fields & LOW_HALF) | fields >>> (2 * width) << Integer.SIZE;
-    return ((pairs & LOW_QUARTERS) | (pairs >>> width & LOW_QUARTERS) << Character.SIZE) & mask;
-  }
+    return BitDeposit.spreadQuad(fields, width);
+}
 
   /** The compiler needs the fewest instructions for these forms. */
-  private static long getIndex(long quad, long pair, int lane) {
-    if (VARIANT.isWide()) {
+  private static long getIndex(long steps, long step, long quad, long pair, int lane) {
+    if (VARIANT.form() == Form.UNPACKED) {
+      return NativeMemory.getUnsignedShort(steps, step + lane);
+    }
+    if (VARIANT.form() == Form.WIDE) {
       return lane % 2 == 0 ? pair & LOW_HALF : pair >>> Integer.SIZE;
     }
-    int half = (int) (quad >>> (lane / 2 % 2 * Integer.SIZE));
-    return lane % 2 == 0 ? (char) half : half >>> Character.SIZE;
+    return Long.rotateRight(quad, lane % 4 * Character.SIZE) & Character.MAX_VALUE;
   }
 
   private static double readMessage(
-      long index, long weights, int entry, DoubleBinaryOperator function, long values) {
+      long index, long weights, long entry, DoubleBinaryOperator function, long values) {
     double value = getDouble(values, index);
     if (!VARIANT.isWeighted()) {
       return value;

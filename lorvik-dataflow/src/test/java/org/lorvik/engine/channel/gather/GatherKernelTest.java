@@ -1,5 +1,6 @@
 package org.lorvik.engine.channel.gather;
 
+import org.lorvik.engine.channel.gather.GatherKernel.Form;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.MemorySegment;
@@ -20,9 +21,9 @@ import org.lorvik.engine.program.Reducer;
 class GatherKernelTest {
   private final List<NativeBuffer> buffers = new ArrayList<>();
 
-  @Property(tries = 80, seed = "1")
+  @Property(tries = 120, seed = "1")
   void addsEachRowInTheDocumentedOrder(
-      @ForAll long seed, @ForAll boolean isWeighted, @ForAll boolean usesBitDeposit) {
+      @ForAll long seed, @ForAll boolean isWeighted, @ForAll boolean usesBitDeposit, @ForAll boolean unpacksSteps) {
     Random random = new Random(seed);
     int valueCount = 2 << random.nextInt(20);
     int[][] rows = new int[random.nextInt(1 << random.nextInt(11))][];
@@ -56,12 +57,17 @@ class GatherKernelTest {
           size -> copyBytes(MemorySegment.ofArray(new byte[(int) size])));
       SlicedRows sliced = new SlicedRows(buffers.getLast().getAddress(), isWeighted);
       long results = copyBytes(MemorySegment.ofArray(new double[rows.length]));
+      Form form = sliced.isWide() ? Form.WIDE : unpacksSteps ? Form.UNPACKED : Form.NARROW;
+      long steps = sliced.getStepsAddress();
+      if (form == Form.UNPACKED) {
+        steps = copyBytes(MemorySegment.ofArray(new byte[sliced.getStepCount() * UnpackedSteps.STEP_BYTES]));
+        UnpackedSteps.unpackSteps(sliced, steps);
+      }
       GatherKernel.getKernel(
               GatherKernelTest.class,
               new GatherKernel.Variant(
-                  Reducer.DOUBLE_SUM, sliced.isWide(), isWeighted, usesBitDeposit))
-          .reduceRows(
-              sliced,
+                  Reducer.DOUBLE_SUM, form, isWeighted, usesBitDeposit))
+          .reduceRows(sliced, steps,
               (value, weight) -> value * weight,
               copyBytes(MemorySegment.ofArray(values)),
               results);

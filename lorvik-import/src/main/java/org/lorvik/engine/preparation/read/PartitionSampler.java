@@ -31,6 +31,9 @@ public final class PartitionSampler implements AutoCloseable {
   public static final int MAX_PARTITION_COUNT = 1 << 20;
 
   private static final double PARTITIONS_PER_ROOT_EDGE = 0.16384;
+  // Smaller partitions cost more per edge, so there are only enough of them to spread the work.
+  private static final double SMALL_PARTITION_EDGE_COUNT = 1 << 18;
+  private static final int MAX_SMALL_PARTITION_COUNT = 512;
   private static final int EDGE_SAMPLES_PER_PARTITION = 128;
   private static final int MIN_EDGE_SAMPLE_COUNT = 4096;
   private static final int MAX_EDGE_SAMPLE_FLOOR = 1 << 22;
@@ -269,7 +272,7 @@ public final class PartitionSampler implements AutoCloseable {
   }
 
   private static double getDefaultCount(long edgeCount) {
-    return PARTITIONS_PER_ROOT_EDGE * Math.sqrt((double) edgeCount);
+    return Math.min(PARTITIONS_PER_ROOT_EDGE * Math.sqrt((double) edgeCount), Math.max(MAX_SMALL_PARTITION_COUNT, (double) edgeCount / SMALL_PARTITION_EDGE_COUNT));
   }
 
   private long getEdgeHashLimit(long count) {

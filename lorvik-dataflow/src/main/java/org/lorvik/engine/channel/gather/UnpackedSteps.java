@@ -1,0 +1,73 @@
+package org.lorvik.engine.channel.gather;
+
+import static org.lorvik.engine.graph.SlicedRows.LANE_COUNT;
+
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.graph.SlicedRows;
+import org.lorvik.engine.memory.BufferManager;
+import org.lorvik.engine.memory.CompilationBarrier;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+
+/**
+ * A cache of the steps of some {@link SlicedRows}, with a uint16 index per lane, for which a kernel needs half the
+ * instructions. It exists only in spare memory. See journal/superstep-instructions.md.
+ */
+final class UnpackedSteps implements AutoCloseable {
+  static final int STEP_BYTES = LANE_COUNT * Character.BYTES;
+
+  private final BufferManager manager;
+  private @Nullable NativeBuffer buffer;
+
+  UnpackedSteps(BufferManager manager) {
+    this.manager = manager;
+  }
+
+  /** Pins the steps in this thread's working set, and returns their address, or else 0. {@code rows} never change. */
+  long pinSteps(SlicedRows rows) {
+    if (buffer != null && !(manager.hasSpareMemory() && buffer.tryPin())) {
+      close();
+    }
+    NativeBuffer steps = buffer;
+    if (steps == null) {
+      long size = (long) rows.getStepCount() * STEP_BYTES;
+      if (rows.isWide() || manager.getUsedBytes() + size > manager.getLimitBytes() / 2) {
+        return 0;
+      }
+      steps = manager.allocateBuffer(size);
+      buffer = steps;
+      long target = steps.getAddress();
+      CompilationBarrier.runSeparately(() -> unpackSteps(rows, target));
+      steps.sealContent();
+    }
+    steps.transferPinToWorkingSet();
+    return steps.getAddress();
+  }
+
+  @Override
+  public void close() {
+    if (buffer != null) {
+      buffer.close();
+      buffer = null;
+    }
+  }
+
+  static void unpackSteps(SlicedRows rows, long target) {
+    long widths = rows.getWidthsAddress();
+    long source = rows.getStepsAddress();
+    long firstQuad = 0;
+    long secondQuad = 0;
+    for (int step = 0, end = rows.getStepCount(); step < end; step++) {
+      int code = NativeMemory.getByte(widths, step);
+      int width = code & SlicedRows.WIDTH_MASK;
+      firstQuad += BitDeposit.spreadQuad(NativeMemory.getLongAtOffset(source, 0), width);
+      secondQuad += BitDeposit.spreadQuad(NativeMemory.getLongAtOffset(source, width >> 1), width);
+      NativeMemory.setLong(target, 2L * step, firstQuad);
+      NativeMemory.setLong(target, 2L * step + 1, secondQuad);
+      source += width;
+      // The code of a slice's last step is negative.
+      firstQuad &= ~code >> 31;
+      secondQuad &= ~code >> 31;
+    }
+  }
+}
