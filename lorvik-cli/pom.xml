@@ -79,7 +79,7 @@
               <goal>unpack-dependencies</goal>
             </goals>
             <configuration>
-              <includeArtifactIds>zstd-jni,snappy-java,native-linux-x86_64,netty-transport-native-epoll</includeArtifactIds>
+              <includeArtifactIds>zstd-jni,snappy-java,native-linux-x86_64,netty-transport-native-epoll,netty-tcnative-boringssl-static</includeArtifactIds>
               <includes>linux/amd64/*.so,**/Linux/x86_64/*.so,lib/*/*.so,**/*_x86_64.so</includes>
               <fileMappers>
                 <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
@@ -95,7 +95,7 @@
               <goal>unpack-dependencies</goal>
             </goals>
             <configuration>
-              <includeArtifactIds>zstd-jni,snappy-java,native-linux-aarch64,netty-transport-native-epoll</includeArtifactIds>
+              <includeArtifactIds>zstd-jni,snappy-java,native-linux-aarch64,netty-transport-native-epoll,netty-tcnative-boringssl-static</includeArtifactIds>
               <includes>linux/aarch64/*.so,**/Linux/aarch64/*.so,lib/*/*.so,**/*_aarch_64.so</includes>
               <fileMappers>
                 <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>

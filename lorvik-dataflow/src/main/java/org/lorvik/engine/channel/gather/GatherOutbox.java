@@ -120,11 +120,8 @@ public class GatherOutbox extends Outbox {
   /** Writes the export vector: the direct values, then the partials. */
   final void writeExportVector(int threadIndex, long target, ScratchBuffer scratch) {
     PartitionLayout layout = getLayout();
-    long directVertices = layout.getDirectVerticesAddress();
     int directCount = layout.getDirectCount();
-    for (int slot = 0; slot < directCount; slot++) {
-      setLong(target, slot, getLong(values, getInt(directVertices, slot)));
-    }
+    selectValues(values, layout.getDirectVerticesAddress(), directCount, target);
     if (channel.getSpec().reducer() != null && layout.getPartials().getRowCount() > 0) {
       long partials = target + (long) directCount * Long.BYTES;
       GatherKernel.gatherRows(
@@ -157,6 +154,12 @@ public class GatherOutbox extends Outbox {
     setLong(array, 0, absentBits);
     NativeMemory.copyBytes(values, array + Long.BYTES, (long) vertexCount * Long.BYTES);
     return array;
+  }
+
+  private static void selectValues(long column, long vertices, int count, long target) {
+    for (int index = 0; index < count; index++) {
+      setLong(target, index, getLong(column, getInt(vertices, index)));
+    }
   }
 
   /**
