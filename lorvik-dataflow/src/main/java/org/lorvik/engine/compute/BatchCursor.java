@@ -42,8 +42,9 @@ final class BatchCursor implements VertexBatch {
   // 0 after the last batch, so that a batch that the program has kept accesses no memory.
   private int vertexCount;
 
-  BatchCursor(VertexCursor cursor, Partition partition, Scratch scratch, boolean hashesSingleSends) {
- this.hashesSingleSends = hashesSingleSends;
+  BatchCursor(
+      VertexCursor cursor, Partition partition, Scratch scratch, boolean hashesSingleSends) {
+    this.hashesSingleSends = hashesSingleSends;
     this.cursor = cursor;
     this.partition = partition;
     this.outDegrees = partition.getTopology().getVertices().getOutDegreesAddress();
@@ -127,7 +128,7 @@ final class BatchCursor implements VertexBatch {
   public void sendToNeighbors(DoubleChannel channel, double[] values) {
     // Only the calls per vertex canonicalize a NaN.
     if (!tryCopyBits(values, scratch.bits(), vertexCount) || !trySendColumn(channel.index())) {
-VertexBatch.super.sendToNeighbors(channel, values);
+      VertexBatch.super.sendToNeighbors(channel, values);
     }
   }
 
@@ -152,7 +153,9 @@ VertexBatch.super.sendToNeighbors(channel, values);
     cursor.contributions[aggregator.index()] = Double.doubleToRawLongBits(sum);
   }
 
-  /** Returns false if a value is NaN. The JIT compiler vectorizes this loop, which has no branch. */
+  /**
+   * Returns false if a value is NaN. The JIT compiler vectorizes this loop, which has no branch.
+   */
   private static boolean tryCopyBits(double[] values, long[] target, int count) {
     long signBits = 0;
     for (int index = 0; index < count; index++) {

@@ -94,7 +94,8 @@ final class ChannelWriter {
 
   /**
    * Does what {@link #sendToNeighbors} does for each vertex of a batch, if the column can take all
-   * their values. Otherwise it changes only {@code batch}, and returns false. The digest differs from that of those calls.
+   * their values. Otherwise it changes only {@code batch}, and returns false. The digest differs
+   * from that of those calls.
    */
   boolean trySendColumn(int firstVertex, int count, BatchCursor.Scratch batch) {
     boolean isColumnEmpty = frontierSize == batchFrontierSize && firstVertex >= batchEnd;
@@ -158,7 +159,8 @@ final class ChannelWriter {
   }
 
   /**
-   * Makes the values of vertices without edges absent. Returns false if a value already was. The JIT compiler vectorizes this loop, which has no branch.
+   * Makes the values of vertices without edges absent. Returns false if a value already was. The
+   * JIT compiler vectorizes this loop, which has no branch.
    */
   private static boolean trySelectSenders(int[] outDegrees, long[] bits, int count, long absent) {
     long signBits = -1;

@@ -1,14 +1,16 @@
 package org.lorvik.engine.compute;
 
-import org.lorvik.api.VertexBatch;
 import java.util.stream.LongStream;
+import org.lorvik.api.VertexBatch;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.formats.generator.SplitMix;
 
 /** Hashes what a superstep produced, so that a redo with another result is detected. */
 public final class Digests {
   private static final long[] BATCH_MULTIPLIERS =
-      LongStream.range(0, VertexBatch.MAX_VERTEX_COUNT).map(index -> SplitMix.mixBits((index + 1) * SplitMix.INCREMENT) | 1).toArray();
+      LongStream.range(0, VertexBatch.MAX_VERTEX_COUNT)
+          .map(index -> SplitMix.mixBits((index + 1) * SplitMix.INCREMENT) | 1)
+          .toArray();
 
   private Digests() {}
 
@@ -26,7 +28,7 @@ public final class Digests {
     return hash;
   }
 
-/** Returns a hash of the first {@code count} values of a batch, in a loop that is vectorized. */
+  /** Returns a hash of the first {@code count} values of a batch, in a loop that is vectorized. */
   static long hashBatch(long[] values, int count) {
     long hash = 0;
     for (int index = 0; index < count; index++) {

@@ -140,7 +140,9 @@ public final class PartitionRunner implements AutoCloseable {
       view.startVertices();
       Runnable vertexLoop =
           currentProgram instanceof BatchProgram batchProgram
-              ? () -> new BatchCursor(cursor, partition, batchScratch, schema.hashesSingleSends()).computeBatches(batchProgram)
+              ? () ->
+                  new BatchCursor(cursor, partition, batchScratch, schema.hashesSingleSends())
+                      .computeBatches(batchProgram)
               : loop.createLoop(currentProgram, cursor, partition);
       String call =
           currentProgram instanceof BatchProgram ? "computeBatch at" : "computeVertex for";

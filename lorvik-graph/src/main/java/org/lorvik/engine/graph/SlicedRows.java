@@ -88,10 +88,10 @@ public final class SlicedRows {
   }
 
   public int getStepCount() {
- return stepCount;
-}
+    return stepCount;
+  }
 
-/** Returns whether an index or a row number exceeds 16 bits. */
+  /** Returns whether an index or a row number exceeds 16 bits. */
   public boolean isWide() {
     return Math.max(maxIndex, rowCount - 1) > Character.MAX_VALUE;
   }

@@ -7,7 +7,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Whether this processor executes {@link Long#expand} in a few cycles, and its replacement by shifts. */
+/**
+ * Whether this processor executes {@link Long#expand} in a few cycles, and its replacement by
+ * shifts.
+ */
 final class BitDeposit {
   static final boolean IS_FAST = isFast(readProcessorLines());
 

@@ -3,7 +3,6 @@ package org.lorvik.engine.channel.gather;
 import org.lorvik.engine.compute.ChannelInput;
 import org.lorvik.engine.compute.CombinedReader;
 import org.lorvik.engine.compute.Partition;
-import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.memory.ScratchBuffer;
 
 /** Reduces the rows of a layout in a dense superstep. */
@@ -30,7 +29,7 @@ final class CombinedGatherReader extends CombinedReader {
       long values = gather.collectValues(partition, ghosts, gatherScratch);
       reserveResults(partition.getTopology().getVertexCount());
       gather.getOutbox(partition).gatherMessages(threadIndex, values, results);
-} else {
+    } else {
       super.initializeResults(partition, input);
     }
   }

@@ -37,13 +37,20 @@ interface GatherKernel {
       };
 
   /** Writes one value per row to {@code results}: the absent bits if the row has no message. */
-  static void gatherRows(SlicedRows rows, UnpackedSteps cache, BoundChannel channel, int threadIndex, long values, long results) {
+  static void gatherRows(
+      SlicedRows rows,
+      UnpackedSteps cache,
+      BoundChannel channel,
+      int threadIndex,
+      long values,
+      long results) {
     Reducer reducer = channel.getReducer();
     DoubleBinaryOperator edgeFunction = channel.getEdgeFunction(threadIndex);
     long unpacked = edgeFunction == null ? cache.pinSteps(rows) : 0;
     Form form = unpacked != 0 ? Form.UNPACKED : rows.isWide() ? Form.WIDE : Form.NARROW;
     long steps = unpacked != 0 ? unpacked : rows.getStepsAddress();
-    GatherKernel kernel = getKernel(
+    GatherKernel kernel =
+        getKernel(
             edgeFunction == null ? Void.class : edgeFunction.getClass(),
             new Variant(reducer, form, edgeFunction != null, BitDeposit.IS_FAST));
     NativeMemory.fillLongs(results, rows.getRowCount(), reducer.getAbsentBits());
@@ -62,5 +69,6 @@ interface GatherKernel {
   }
 
   /** Reduces the non-empty rows. Only a weighted variant calls {@code edgeFunction}. */
-  void reduceRows(SlicedRows rows, long steps, DoubleBinaryOperator edgeFunction, long values, long results);
+  void reduceRows(
+      SlicedRows rows, long steps, DoubleBinaryOperator edgeFunction, long values, long results);
 }

@@ -26,8 +26,8 @@ public class GatherOutbox extends Outbox {
   private final boolean ownsColumn;
   private final long values;
   private final long absentBits;
- private final UnpackedSteps rowSteps;
- private final UnpackedSteps partialSteps;
+  private final UnpackedSteps rowSteps;
+  private final UnpackedSteps partialSteps;
 
   /**
    * The column is the channel's property if it has one, and otherwise starts at {@code address}.
@@ -40,10 +40,12 @@ public class GatherOutbox extends Outbox {
     this.values = ownsColumn ? address : partition.getColumnAddress(channel.getSpec().property());
     this.absentBits = channel.getSpec().getAbsentBits();
     this.rowSteps = new UnpackedSteps(bufferManager);
- this.partialSteps = new UnpackedSteps(bufferManager);
- clearColumn(); }
+    this.partialSteps = new UnpackedSteps(bufferManager);
+    clearColumn();
+  }
 
- @Override public final long getValuesAddress() {
+  @Override
+  public final long getValuesAddress() {
     return values;
   }
 
@@ -114,7 +116,8 @@ public class GatherOutbox extends Outbox {
 
   /** Writes each vertex's combined message to {@code results}. See {@link #copyOwnValues}. */
   final void gatherMessages(int threadIndex, long array, long results) {
-    GatherKernel.gatherRows(getLayout().getSlicedRows(), rowSteps, channel, threadIndex, array, results);
+    GatherKernel.gatherRows(
+        getLayout().getSlicedRows(), rowSteps, channel, threadIndex, array, results);
   }
 
   /** Writes the export vector: the direct values, then the partials. */
@@ -125,7 +128,12 @@ public class GatherOutbox extends Outbox {
     if (channel.getSpec().reducer() != null && layout.getPartials().getRowCount() > 0) {
       long partials = target + (long) directCount * Long.BYTES;
       GatherKernel.gatherRows(
-          layout.getPartials(), partialSteps, channel, threadIndex, copyOwnValues(scratch, 0), partials);
+          layout.getPartials(),
+          partialSteps,
+          channel,
+          threadIndex,
+          copyOwnValues(scratch, 0),
+          partials);
       if (channel.getReducer().isDouble()) {
         canonicalizeNans(partials, layout.getPartials().getRowCount());
       }

@@ -1,10 +1,10 @@
 package org.lorvik.engine.channel.gather;
 
-import static org.lorvik.engine.channel.gather.BitDeposit.QUAD_UNITS;
-import static org.lorvik.engine.channel.gather.BitDeposit.LOW_HALF;
-import static java.lang.Integer.toUnsignedLong;
 import static java.lang.Double.doubleToRawLongBits;
 import static java.lang.Double.longBitsToDouble;
+import static java.lang.Integer.toUnsignedLong;
+import static org.lorvik.engine.channel.gather.BitDeposit.LOW_HALF;
+import static org.lorvik.engine.channel.gather.BitDeposit.QUAD_UNITS;
 import static org.lorvik.engine.graph.SlicedRows.LANE_COUNT;
 import static org.lorvik.engine.memory.NativeMemory.getDouble;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
@@ -45,8 +45,9 @@ final class SlicedGatherKernel implements GatherKernel {
   }
 
   @Override
-  public void reduceRows(SlicedRows rows, long steps, DoubleBinaryOperator function, long values, long results) {
- SlicePosition position = new SlicePosition(rows, steps);
+  public void reduceRows(
+      SlicedRows rows, long steps, DoubleBinaryOperator function, long values, long results) {
+    SlicePosition position = new SlicePosition(rows, steps);
     while (position.hasSlice()) {
       int laneCount = position.startBlock();
       reduceBlock(position, laneCount, function, values);
@@ -98,16 +99,48 @@ final class SlicedGatherKernel implements GatherKernel {
           stepOffset += width;
         }
         long weight = toUnsignedLong(stepIndex++) * LANE_COUNT;
-lane0 = combineValues(lane0, readMessage(getIndex(steps, step, word0, word0, 0), weights, weight + 0, function, values));
-lane1 = combineValues(lane1, readMessage(getIndex(steps, step, word0, word0, 1), weights, weight + 1, function, values));
-lane2 = combineValues(lane2, readMessage(getIndex(steps, step, word0, word1, 2), weights, weight + 2, function, values));
-lane3 = combineValues(lane3, readMessage(getIndex(steps, step, word0, word1, 3), weights, weight + 3, function, values));
-lane4 = combineValues(lane4, readMessage(getIndex(steps, step, word2, word2, 4), weights, weight + 4, function, values));
-lane5 = combineValues(lane5, readMessage(getIndex(steps, step, word2, word2, 5), weights, weight + 5, function, values));
-lane6 = combineValues(lane6, readMessage(getIndex(steps, step, word2, word3, 6), weights, weight + 6, function, values));
-lane7 = combineValues(lane7, readMessage(getIndex(steps, step, word2, word3, 7), weights, weight + 7, function, values));
-} while (code < SlicedRows.LAST_STEP_FLAG);
-lanes[firstLane] = lane0;
+        lane0 =
+            combineValues(
+                lane0,
+                readMessage(
+                    getIndex(steps, step, word0, word0, 0), weights, weight + 0, function, values));
+        lane1 =
+            combineValues(
+                lane1,
+                readMessage(
+                    getIndex(steps, step, word0, word0, 1), weights, weight + 1, function, values));
+        lane2 =
+            combineValues(
+                lane2,
+                readMessage(
+                    getIndex(steps, step, word0, word1, 2), weights, weight + 2, function, values));
+        lane3 =
+            combineValues(
+                lane3,
+                readMessage(
+                    getIndex(steps, step, word0, word1, 3), weights, weight + 3, function, values));
+        lane4 =
+            combineValues(
+                lane4,
+                readMessage(
+                    getIndex(steps, step, word2, word2, 4), weights, weight + 4, function, values));
+        lane5 =
+            combineValues(
+                lane5,
+                readMessage(
+                    getIndex(steps, step, word2, word2, 5), weights, weight + 5, function, values));
+        lane6 =
+            combineValues(
+                lane6,
+                readMessage(
+                    getIndex(steps, step, word2, word3, 6), weights, weight + 6, function, values));
+        lane7 =
+            combineValues(
+                lane7,
+                readMessage(
+                    getIndex(steps, step, word2, word3, 7), weights, weight + 7, function, values));
+      } while (code < SlicedRows.LAST_STEP_FLAG);
+      lanes[firstLane] = lane0;
       lanes[firstLane + 1] = lane1;
       lanes[firstLane + 2] = lane2;
       lanes[firstLane + 3] = lane3;
@@ -117,7 +150,8 @@ lanes[firstLane] = lane0;
       lanes[firstLane + 7] = lane7;
     }
     position.widthAddress += toUnsignedLong(stepIndex);
-    position.stepAddress += toUnsignedLong(stepOffset) * (VARIANT.form() == Form.UNPACKED ? Character.BYTES : 1);
+    position.stepAddress +=
+        toUnsignedLong(stepOffset) * (VARIANT.form() == Form.UNPACKED ? Character.BYTES : 1);
     position.weightAddress += toUnsignedLong(stepIndex) * WEIGHT_STEP_BYTES;
   }
 
@@ -126,10 +160,11 @@ lanes[firstLane] = lane0;
     if (VARIANT.usesBitDeposit()) {
       return Long.expand(fields, mask);
     }
-    if (VARIANT.form() == Form.WIDE) { return ((fields & LOW_HALF) | fields >>> width << Integer.SIZE) & mask;
+    if (VARIANT.form() == Form.WIDE) {
+      return ((fields & LOW_HALF) | fields >>> width << Integer.SIZE) & mask;
     }
     return BitDeposit.spreadQuad(fields, width);
-}
+  }
 
   /** The compiler needs the fewest instructions for these forms. */
   private static long getIndex(long steps, long step, long quad, long pair, int lane) {

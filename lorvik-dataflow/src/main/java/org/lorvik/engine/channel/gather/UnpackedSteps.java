@@ -10,8 +10,9 @@ import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 
 /**
- * A cache of the steps of some {@link SlicedRows}, with a uint16 index per lane, for which a kernel needs half the
- * instructions. It exists only in spare memory. See journal/superstep-instructions.md.
+ * A cache of the steps of some {@link SlicedRows}, with a uint16 index per lane, for which a kernel
+ * needs half the instructions. It exists only in spare memory. See
+ * journal/superstep-instructions.md.
  */
 final class UnpackedSteps implements AutoCloseable {
   static final int STEP_BYTES = LANE_COUNT * Character.BYTES;
@@ -23,7 +24,10 @@ final class UnpackedSteps implements AutoCloseable {
     this.manager = manager;
   }
 
-  /** Pins the steps in this thread's working set, and returns their address, or else 0. {@code rows} never change. */
+  /**
+   * Pins the steps in this thread's working set, and returns their address, or else 0. {@code rows}
+   * never change.
+   */
   long pinSteps(SlicedRows rows) {
     if (buffer != null && !(manager.hasSpareMemory() && buffer.tryPin())) {
       close();

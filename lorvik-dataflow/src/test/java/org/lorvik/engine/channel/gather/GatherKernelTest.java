@@ -1,6 +1,5 @@
 package org.lorvik.engine.channel.gather;
 
-import org.lorvik.engine.channel.gather.GatherKernel.Form;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.MemorySegment;
@@ -12,6 +11,7 @@ import java.util.Random;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.lorvik.engine.channel.gather.GatherKernel.Form;
 import org.lorvik.engine.graph.SlicedRows;
 import org.lorvik.engine.graph.SlicedRowsEncoder;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -23,7 +23,10 @@ class GatherKernelTest {
 
   @Property(tries = 120, seed = "1")
   void addsEachRowInTheDocumentedOrder(
-      @ForAll long seed, @ForAll boolean isWeighted, @ForAll boolean usesBitDeposit, @ForAll boolean unpacksSteps) {
+      @ForAll long seed,
+      @ForAll boolean isWeighted,
+      @ForAll boolean usesBitDeposit,
+      @ForAll boolean unpacksSteps) {
     Random random = new Random(seed);
     int valueCount = 2 << random.nextInt(20);
     int[][] rows = new int[random.nextInt(1 << random.nextInt(11))][];
@@ -60,14 +63,17 @@ class GatherKernelTest {
       Form form = sliced.isWide() ? Form.WIDE : unpacksSteps ? Form.UNPACKED : Form.NARROW;
       long steps = sliced.getStepsAddress();
       if (form == Form.UNPACKED) {
-        steps = copyBytes(MemorySegment.ofArray(new byte[sliced.getStepCount() * UnpackedSteps.STEP_BYTES]));
+        steps =
+            copyBytes(
+                MemorySegment.ofArray(new byte[sliced.getStepCount() * UnpackedSteps.STEP_BYTES]));
         UnpackedSteps.unpackSteps(sliced, steps);
       }
       GatherKernel.getKernel(
               GatherKernelTest.class,
-              new GatherKernel.Variant(
-                  Reducer.DOUBLE_SUM, form, isWeighted, usesBitDeposit))
-          .reduceRows(sliced, steps,
+              new GatherKernel.Variant(Reducer.DOUBLE_SUM, form, isWeighted, usesBitDeposit))
+          .reduceRows(
+              sliced,
+              steps,
               (value, weight) -> value * weight,
               copyBytes(MemorySegment.ofArray(values)),
               results);

@@ -272,7 +272,9 @@ public final class PartitionSampler implements AutoCloseable {
   }
 
   private static double getDefaultCount(long edgeCount) {
-    return Math.min(PARTITIONS_PER_ROOT_EDGE * Math.sqrt((double) edgeCount), Math.max(MAX_SMALL_PARTITION_COUNT, (double) edgeCount / SMALL_PARTITION_EDGE_COUNT));
+    return Math.min(
+        PARTITIONS_PER_ROOT_EDGE * Math.sqrt((double) edgeCount),
+        Math.max(MAX_SMALL_PARTITION_COUNT, (double) edgeCount / SMALL_PARTITION_EDGE_COUNT));
   }
 
   private long getEdgeHashLimit(long count) {

@@ -46,7 +46,11 @@ public final class JobMessages {
             .setGraphDescriptor(job.getGraph().getGraphDescriptor());
     if (!job.getMetadataVersion().roundsMessages()) {
       // A redo must reproduce the digests that an earlier release has recorded.
-      configuration.getRunBuilder().getProgramBuilder().setFullPrecision(true).setHashesSingleSends(true);
+      configuration
+          .getRunBuilder()
+          .getProgramBuilder()
+          .setFullPrecision(true)
+          .setHashesSingleSends(true);
     }
     if (job.getGraph().hasProgramHeap()) {
       configuration.setProgramHeap(job.getGraph().getProgramHeap());
