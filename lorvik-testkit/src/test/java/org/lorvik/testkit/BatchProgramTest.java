@@ -3,7 +3,11 @@ package org.lorvik.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -21,6 +25,8 @@ import org.lorvik.api.Schema;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexBatch;
 import org.lorvik.api.VertexProgram;
+import org.lorvik.engine.program.ProgramClass;
+import org.lorvik.engine.proto.RunSpec;
 
 class BatchProgramTest {
   private static final int VERTEX_COUNT = 6000;
@@ -110,6 +116,56 @@ class BatchProgramTest {
     }
   }
 
+  /** Sends the parameter "bits" from the vertex "sender", and 1 from the others. */
+  public static final class OneValue implements BatchProgram {
+    private final DoubleChannel channel;
+    private final long sender;
+    private final long bits;
+    private final double[] values = new double[VertexBatch.MAX_VERTEX_COUNT];
+
+    public OneValue(Schema schema, Parameters parameters) {
+      var _ = schema.addDoubleProperty("value");
+      channel =
+          schema.addDoubleChannel(
+              "values", ChannelOptions.toNeighbors(Direction.OUT).withCombiner(Combiner.SUM));
+      sender = parameters.getLong("sender");
+      bits = parameters.getLong("bits");
+    }
+
+    @Override
+    public void computeBatch(VertexBatch batch) {
+      for (int index = 0; index < batch.getVertexCount(); index++) {
+        values[index] =
+            batch.getVertex(index).getId() == sender ? Double.longBitsToDouble(bits) : 1;
+      }
+      batch.sendToNeighbors(channel, values);
+    }
+  }
+
+  @Test
+  void digestCoversEachBitAndSenderOfABatch() throws IOException {
+    long oneBits = Double.doubleToLongBits(1);
+    List<Long> digests = new ArrayList<>();
+    for (int bit : new int[] {0, 31, 32, 51, 63}) {
+      digests.add(computeDigest(createOneValueJob(5, oneBits ^ 1L << bit), false));
+      digests.add(computeDigest(createOneValueJob(6, oneBits ^ 1L << bit), false));
+    }
+    assertThat(digests).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void digestIgnoresTheBitsOfANan() throws IOException {
+    assertThat(computeDigest(createOneValueJob(5, -1), false))
+        .isEqualTo(computeDigest(createOneValueJob(5, Double.doubleToLongBits(Double.NaN)), false));
+  }
+
+  @Test
+  void jobOfEarlierReleaseHasTheDigestOfCallsPerVertex() throws IOException {
+    assertThat(
+            computeDigest(createJob(Batches.class, Direction.OUT), /* hashesSingleSends= */ true))
+        .isEqualTo(computeDigest(createJob(SingleVertices.class, Direction.OUT), false));
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"OUT", "BOTH"})
   void columnsHaveTheEffectOfCallsPerVertex(Direction direction) {
@@ -128,6 +184,35 @@ class BatchProgramTest {
     assertThatThrownBy(
             LocalJob.forProgram(ShortArray.class).setPartitionCount(1).addEdge(5, 6)::runJob)
         .hasMessageContainingAll("computeBatch at vertex 5 in superstep 0", "IndexOutOfBounds");
+  }
+
+  /** Returns the digest of superstep 0. */
+  private static long computeDigest(LocalJob localJob, boolean hashesSingleSends)
+      throws IOException {
+    PreparedJob job = localJob.prepareJob();
+    RunSpec.Builder run = job.run().toBuilder();
+    run.getProgramBuilder().setHashesSingleSends(hashesSingleSends);
+    try (InProcessCluster cluster =
+        new InProcessCluster(
+            new PreparedJob(
+                job.storage(),
+                run.build(),
+                ProgramClass.load(run.getProgram(), BatchProgramTest.class.getClassLoader()),
+                job.graph()),
+            1)) {
+      cluster.startWorkers();
+      return cluster.runSuperstep(null).getFirst().getDigest();
+    }
+  }
+
+  private static LocalJob createOneValueJob(long sender, long bits) {
+    LocalJob job =
+        LocalJob.forProgram(OneValue.class)
+            .setPartitionCount(1)
+            .setParameter("sender", sender)
+            .setParameter("bits", bits);
+    IntStream.range(0, 10).forEach(vertex -> job.addEdge(vertex, 0));
+    return job;
   }
 
   private static LocalJob createJob(Class<? extends VertexProgram> program, Direction direction) {

@@ -53,6 +53,7 @@ class JobMessagesTest {
             .getRun()
             .getProgram();
 
+    assertThat(program.getHashesSingleSends()).isEqualTo(roundedBitCount == 0);
     assertThat(
             ProgramClass.load(program, getClass().getClassLoader())
                 .createInstance()
