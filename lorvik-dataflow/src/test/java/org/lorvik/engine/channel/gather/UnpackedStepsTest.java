@@ -28,6 +28,7 @@ class UnpackedStepsTest {
   @Test
   void existsOnlyInSpareMemory() {
     manager.setLimitBytes(LIMIT_BYTES);
+    manager.setEvictsEagerly(false);
     SlicedRows rows = encodeRow(3, 40_000);
     assertThat(readLastIndex(rows)).isEqualTo(40_000);
 
