@@ -1,0 +1,16 @@
+# Strongly connected components
+
+## Options
+
+| Design | Result |
+|---|---|
+| Trimming, then colors from all vertices, on gather channels | The earlier workaround. It builds two layouts, and its first round recolors the giant component many times. |
+| One hub first, on monotone channels with eager delivery | Chosen. It needs only the edge lists. |
+| Ids as colors, which makes the root the label | Not built: on a chain whose ids ascend, each round finds one component. With hashes, three more supersteps find the smallest ids. |
+| Restricting later rounds to the earlier colors | Not built: a monotone channel's 64 bits hold no exact (class, color) pair |
+| Tarjan's algorithm in one partition for a small rest | Chosen. A small graph takes five supersteps, whatever its shape. |
+
+The keys of the monotone channels have the round in their high bits, so each round improves the property and none needs a reset.
+
+Without classes, a round on a dense acyclic arrangement of cycles removes only about ln n of them. The sequential limit therefore doubles after a round with little progress.
+Above 2^26 vertices and edges such a graph remains slow.

@@ -1,0 +1,20 @@
+# PageRank for many topics
+
+## One implementation
+
+`RankColumn` has the loops of one PageRank vector, on a batch's arrays. A job has one, or one per topic, and only the channel differs. The vector kernel adds in the scalar kernel's
+order, so the tests can compare bits.
+
+## Learning the topics
+
+The topics fix the width of the channel and the output's columns, which a program declares in its constructor. But the source file is read by stages, which need the program's requirements.
+
+| Design | Result |
+|---|---|
+| A parameter lists the topics | Not built: users would repeat what the file says |
+| The client reads the file | Not built: an HTTP client may have no access to the storage |
+| The leader reads the file | Built first, and removed. The leader reads no input otherwise, has no heap budget for Parquet or zstd, and its module does not depend on the readers. |
+| The first planning task reads it, and every stage and the prepared graph carry the names | Chosen |
+
+The leader loads the program again when those names differ from the ones that it has loaded. A new leader takes them from the replicated state in the same way, so the file may
+be deleted after the join. The scan is one task, and stops at the first row of a file without the column.
