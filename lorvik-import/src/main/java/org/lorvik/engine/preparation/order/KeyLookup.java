@@ -30,8 +30,8 @@ final class KeyLookup {
       throws IOException {
     int bucketBits = task.getState().getBucketBits();
     int[] offsets = countEntries(priorities, bucketBits);
-    try (LongArray entries = new LongArray(offsets[offsets.length - 1]);
-        LongArray newKeys = new LongArray(0);
+    try (LongArray entries = new LongArray(task.getBufferManager(), offsets[offsets.length - 1]);
+        LongArray newKeys = new LongArray(task.getBufferManager(), 0);
         KeyMap slots = task.createKeyMap()) {
       sortEntries(priorities, bucketBits, offsets.clone(), entries);
       task.writeRun(
