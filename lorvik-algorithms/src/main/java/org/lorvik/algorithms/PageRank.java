@@ -99,6 +99,7 @@ public final class PageRank implements BatchProgram {
       totalWeight = schema.addDoubleProperty("total_weight");
       options = options.withEdgeFunction((value, weight) -> value * weight);
     } else {
+      schema.omitEdgeLists();
       totalWeight = null;
     }
     contributions = schema.addDoubleChannel("contributions", options);

@@ -82,6 +82,12 @@ public interface Schema {
   /** Like {@link #requireEdges}, but loads no weights, so {@code getWeight} fails the job. */
   void requireNeighbors(Direction direction);
 
+  /**
+   * Declares that the program reads no edge's target or weight, and sends along no single edge. A
+   * job that imports its input then stores only what its channels need, and such a call may fail it.
+   */
+  void omitEdgeLists();
+
   /** Adds a reduction over one superstep, which the master and the next superstep can read. */
   DoubleAggregator addDoubleAggregator(String name, Combiner combiner);
 

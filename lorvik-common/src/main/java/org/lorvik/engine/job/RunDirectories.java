@@ -1,5 +1,7 @@
 package org.lorvik.engine.job;
 
+import org.lorvik.storage.StorageOutput;
+
 /** Chooses between storage and the worker's disk for the temporary files of one attempt. */
 public interface RunDirectories {
   /** Keeps every file in storage. */
@@ -20,4 +22,12 @@ public interface RunDirectories {
    * that are repeated after a loss still read them.
    */
   default void releaseLocalFiles(String directory) {}
+
+  /**
+   * Returns an output that writes to {@code output}, one section per call, and may keep a copy for
+   * this worker's later reads of {@code location}.
+   */
+  default StorageOutput addLocalCopy(String location, StorageOutput output) {
+    return output;
+  }
 }

@@ -169,6 +169,12 @@ public final class ProgramSchema implements Schema {
     addEdgeList(direction, /* isWeighted= */ false);
   }
 
+  @Override
+  public void omitEdgeLists() {
+    checkOpen("omitEdgeLists");
+    requirements.setOmitsEdgeLists(true);
+  }
+
   private void addEdgeList(Direction direction, boolean isWeighted) {
     requiredEdges.add(direction);
     requirements.addEdgeLists(

@@ -89,22 +89,6 @@ public final class Adjacency implements AutoCloseable {
     }
   }
 
-  /** Writes every edge's target as int64, and its weight bits unless {@code weightBits} is 0. */
-  public void copyEdges(long targets, long weightBits) {
-    int edgeCount = getFirstEdge(vertexCount);
-    long source = targetsAddress;
-    int bitCount = targetBitCount;
-    long offset = 0;
-    for (int edge = 0; edge < edgeCount; edge++, offset += bitCount) {
-      NativeMemory.setLong(targets, edge, BitPacking.getValue(source, offset, bitCount));
-    }
-    if (weightBits != 0 && weightsAddress != 0) {
-      NativeMemory.copyBytes(weightsAddress, weightBits, (long) edgeCount * Long.BYTES);
-    } else if (weightBits != 0) {
-      NativeMemory.fillLongs(weightBits, edgeCount, Double.doubleToRawLongBits(1));
-    }
-  }
-
   /**
    * Brings the rows of {@code vertices[start, end)} to the cache. Each row of a sparse frontier
    * misses it, and these loops have no unpredictable branch, so their misses overlap.

@@ -17,14 +17,16 @@ public final class BitPacking {
    */
   public static void packValues(
       long[] values, int start, int end, long address, long bitOffset, int bitCount) {
-    long position = bitOffset >>> 3;
+    // An int offset needs no bounds check, and a batch of fields has far fewer bytes.
+    long first = address + (bitOffset >>> 3);
+    int position = 0;
     int pendingCount = (int) bitOffset & 7;
-    long pending = NativeMemory.getByte(address, position) & ((1L << pendingCount) - 1);
+    long pending = NativeMemory.getByte(first, 0) & ((1L << pendingCount) - 1);
     long carryMask = bitCount == Long.SIZE ? 0 : -1;
     for (int index = start; index < end; index++) {
       pending |= values[index] << pendingCount;
       pendingCount += bitCount;
-      NativeMemory.setLongAtOffset(address, position, pending);
+      NativeMemory.setLongAtOffset(first, position, pending);
       position += pendingCount >>> 3;
       pending = pending >>> (pendingCount & ~7) & carryMask;
       pendingCount &= 7;
@@ -34,10 +36,11 @@ public final class BitPacking {
   /** Reads the fields from {@code bitOffset} on into {@code values[start, end)}. */
   public static void unpackValues(
       long address, long bitOffset, int bitCount, long[] values, int start, int end) {
+    long first = address + (bitOffset >>> 3);
     long mask = getMask(bitCount);
-    long offset = bitOffset;
+    int offset = (int) bitOffset & 7;
     for (int index = start; index < end; index++, offset += bitCount) {
-      values[index] = getBits(address, offset) & mask;
+      values[index] = NativeMemory.getLongAtOffset(first, offset >>> 3) >>> (offset & 7) & mask;
     }
   }
 

@@ -256,6 +256,10 @@ public final class StoredGraph {
 
   public Adjacency loadAdjacency(int partition, EdgeDirection outOrIn, boolean withWeights)
       throws IOException {
+    if (properties.getOmitsEdgeLists()) {
+      throw new JobFailedException(
+          "the program reads an edge list, although its constructor calls Schema.omitEdgeLists");
+    }
     SectionTable table = getAdjacencyTable(outOrIn);
     return OwnedBuffers.runLoader(
         buffers ->

@@ -55,7 +55,7 @@ import org.lorvik.storage.Durability;
 /** Generates, imports and lays out graphs. Stateless. docs/stored-graphs.md lists the stages. */
 public final class GraphPreparation implements StageRunner {
   /** The version of the states and temporary files. Lorvik 0.1.0 wrote version 0. */
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   private static final int MAX_INLINE_STATE_BYTES = 32 << 10;
 
@@ -185,6 +185,7 @@ public final class GraphPreparation implements StageRunner {
             .setTaskCount(state.getTaskBoundsCount() - 1)
             .setReadsTemporaryFiles(state.getRunDirectoriesCount() > 0)
             .addAllAffinityKeys(listAffinityKeys(state))
+.setFollowsPlacement(followsPlacement(state))
             .addAllInputHosts(InputHosts.listHosts(createPlanner(context, state)));
     if (state.getSerializedSize() > MAX_INLINE_STATE_BYTES) {
       // A restart needs the state after the temporary directory is deleted.
@@ -195,6 +196,15 @@ public final class GraphPreparation implements StageRunner {
       state = PreparationState.newBuilder().setStateLocation(location).build();
     }
     return StagePlan.newBuilder().setStage(stage.setState(state.toByteString())).build();
+  }
+
+  /** Returns whether the tasks are the first ones of their partitions, and read no local file. */
+  private static boolean followsPlacement(PreparationState state) {
+    return switch (state.getPhase()) {
+      case BUILD_CHUNKS, TRANSPOSE_EDGES, FIND_HUBS, BUILD_EXPORTS -> true;
+      case WRITE_ADJACENCY -> state.getInputChunksCount() == 0;
+      default -> false;
+    };
   }
 
   /** Sends a task to the worker that wrote its chunks, or the first replica of its partitions. */

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import org.lorvik.engine.graph.SectionSource;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.JobLocations;
@@ -24,9 +25,12 @@ import org.slf4j.LoggerFactory;
 final class TaskExecutor {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskExecutor.class);
 
+  private static final String SECTIONS_DIRECTORY = "/sections";
+
   private final JobChannel channel;
   private final WorkerResources resources;
   private final TaskSlots slots;
+  private final WrittenSections writtenSections;
 
   // The running attempts that are not cancelled. Their threads poll this set.
   private final Set<String> attemptNames = ConcurrentHashMap.newKeySet();
@@ -36,10 +40,17 @@ final class TaskExecutor {
 
   private volatile boolean hasStartedTask;
 
-  TaskExecutor(JobChannel channel, WorkerResources resources, TaskSlots slots) {
+  /** {@code otherSections} reads the sections that no task of this worker has written. */
+  TaskExecutor(JobChannel channel, WorkerResources resources, TaskSlots slots, SectionSource otherSections) {
     this.slots = slots;
     this.channel = channel;
     this.resources = resources;
+    writtenSections =
+        new WrittenSections(resources.shuffleDisk(), getJobDirectory() + SECTIONS_DIRECTORY, otherSections);
+  }
+
+  SectionSource getSectionSource() {
+    return writtenSections;
   }
 
   /** Handles the messages that concern tasks, and ignores the others. */
@@ -50,6 +61,8 @@ final class TaskExecutor {
       attemptNames.remove(message.getCancelAttempt());
     } else if (message.hasConfigure()) {
       deleteFilesBefore(Integer.MAX_VALUE);
+    } else if (message.getRunSuperstep().getSuperstep() > 0 && writtenSections.forgetCopies()) {
+      startDeletion(getJobDirectory() + SECTIONS_DIRECTORY);
     }
   }
 
@@ -67,13 +80,14 @@ final class TaskExecutor {
     for (int oldNumber : List.copyOf(chainNumbers)) {
       if (oldNumber < chainNumber) {
         chainNumbers.remove(oldNumber);
-        channel.submitWork(
-            Scheduler.ExecutorKind.CONCURRENT,
-            () -> deleteDirectory(getJobDirectory() + "/" + oldNumber),
-            _ -> {},
-            JobChannel::rethrowFailure);
+        startDeletion(getJobDirectory() + "/" + oldNumber);
       }
     }
+  }
+
+  private void startDeletion(String path) {
+    channel.submitWork(
+        Scheduler.ExecutorKind.CONCURRENT, () -> deleteDirectory(path), _ -> {}, JobChannel::rethrowFailure);
   }
 
   private boolean deleteDirectory(String path) {
@@ -141,7 +155,7 @@ final class TaskExecutor {
         () -> channel.isClosed() || !attemptNames.contains(task.getAttemptName());
     TaskStorage storage =
         new TaskStorage(
-            resources.storage(), resources.shuffleDisk(), getJobDirectory(), task, isCancelled);
+            resources.storage(), resources.shuffleDisk(), writtenSections, getJobDirectory(), task, isCancelled);
     TaskContext context =
         new TaskContext(
             storage,

@@ -38,6 +38,7 @@ final class TaskStorage implements Storage, RunDirectories {
 
   private final Storage storage;
   private final ShuffleDisk disk;
+  private final WrittenSections writtenSections;
   private final String ownRoot;
   private final RunTask task;
   private final boolean isRepeated;
@@ -49,11 +50,13 @@ final class TaskStorage implements Storage, RunDirectories {
   TaskStorage(
       Storage storage,
       ShuffleDisk disk,
+      WrittenSections writtenSections,
       String jobDirectory,
       RunTask task,
       BooleanSupplier isCancelled) {
     this.storage = storage;
     this.disk = disk;
+this.writtenSections = writtenSections;
     this.ownRoot = PREFIX + disk.getAddress() + "/" + jobDirectory;
     this.task = task;
     this.isRepeated = !task.getRepeatedAttemptName().isEmpty();
@@ -97,6 +100,12 @@ final class TaskStorage implements Storage, RunDirectories {
     }
   }
 
+  /** Only a job that runs a program reads its sections again. */
+  @Override
+  public StorageOutput addLocalCopy(String location, StorageOutput output) {
+    return task.getSpec().hasRun() ? writtenSections.addCopy(location, output) : output;
+  }
+
   @Override
   public void readImmutableRange(String location, long offset, MemorySegment destination)
       throws IOException {
@@ -109,7 +118,7 @@ final class TaskStorage implements Storage, RunDirectories {
                   new ShuffleDisk.Position(address, getPath(actual), offset),
                   destination,
                   isCancelled));
-    } else {
+    } else if (!writtenSections.tryReadCopy(location, offset, destination)) {
       storage.readImmutableRange(location, offset, destination);
     }
   }

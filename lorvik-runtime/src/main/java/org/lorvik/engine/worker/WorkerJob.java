@@ -63,12 +63,12 @@ final class WorkerJob {
     this.resources = resources;
     this.program = new ProgramMonitor(channel, resources, hasCallOfEndedJob);
     this.fence = fence;
-    this.taskExecutor = new TaskExecutor(channel, resources, taskSlots);
     long budgetBytes = config.logBudgetBytes();
     this.peerBlocks = new PeerBlockStore(resources.logDisk(), budgetBytes / COPY_BUDGET_DIVISOR);
     this.standbyCopies =
         new StandbyCopies(
             resources.storage(), resources.logDisk(), budgetBytes / COPY_BUDGET_DIVISOR);
+    this.taskExecutor = new TaskExecutor(channel, resources, taskSlots, standbyCopies);
     this.logWriter =
         new LogWriter(
             channel,
@@ -81,7 +81,7 @@ final class WorkerJob {
         new ShardSet(
             new ShardResources(
                 resources.storage(),
-                standbyCopies,
+                taskExecutor.getSectionSource(),
                 resources.bufferManager(),
                 resources.executor(),
                 logWriter,

@@ -326,6 +326,9 @@ final class NaiveModel implements Schema, Vertex, Master {
   public void requireNeighbors(Direction direction) {}
 
   @Override
+  public void omitEdgeLists() {}
+
+  @Override
   public int getSuperstep() {
     return superstep;
   }

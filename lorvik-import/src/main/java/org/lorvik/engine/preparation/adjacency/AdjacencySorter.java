@@ -9,6 +9,7 @@ import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.preparation.task.EdgeFilter;
 import org.lorvik.engine.preparation.task.PreparationTask;
 import org.lorvik.engine.preparation.task.SectionWriter;
+import org.lorvik.engine.proto.PreparationState;
 
 /** Sorts records (source index, target index) one partition at a time, and writes the adjacency. */
 final class AdjacencySorter implements PartitionSplitter.Sink, AutoCloseable {
@@ -28,13 +29,22 @@ final class AdjacencySorter implements PartitionSplitter.Sink, AutoCloseable {
     this.exports = exports;
     this.filter = filter;
     this.firstIndexes = firstIndexes;
-    edges = new RecordSorter(task, exports == null ? 10 : 5);
+    PreparationState state = task.getState();
+    boolean omitsEdgeLists = state.getManifest().getProperties().getOmitsEdgeLists();
+    int memoryShare = exports == null ? 10 : 5;
+    // The order of a row's targets changes neither its degree nor a layout without weights.
+    edges =
+        omitsEdgeLists && !filter.dropsEdges() && !state.getLayoutKey().getWeighted()
+            ? RecordSorter.createForGrouping(task, memoryShare)
+            : new RecordSorter(task, memoryShare);
     adjacency =
-        new AdjacencyWriter(
-            task.getBufferManager(),
-            writer,
-            Adjacency.getTargetBitCount(firstIndexes[firstIndexes.length - 1]),
-            weighted);
+        omitsEdgeLists
+            ? AdjacencyWriter.createForDegrees(task.getBufferManager(), writer)
+            : new AdjacencyWriter(
+                task.getBufferManager(),
+                writer,
+                Adjacency.getTargetBitCount(firstIndexes[firstIndexes.length - 1]),
+                weighted);
   }
 
   @Override

@@ -85,7 +85,7 @@ public final class AdjacencyStage implements PreparationStage {
             planner.createPlanner(state.build()), columns.getOrDefault(false, List.of()));
     return hasExports(planner.getState()) && next instanceof NextStep.PlanLayouts(var graph)
         ? FusedExports.planRows(
-            planner, graph, columns.getOrDefault(true, List.of()), results.getEdgeRunsList())
+            planner, graph, columns.getOrDefault(true, List.of()), results)
         : next;
   }
 

@@ -18,7 +18,9 @@ import org.lorvik.engine.proto.SectionKind;
 public final class AdjacencyWriter implements AutoCloseable {
   private static final long MAX_BUFFERED_BYTES = 1 << 20;
 
-  private record Degrees(SectionBuilder section, int vertexCount) {}
+  private static final long PACKER_HEAP_BYTES = 16 << 10;
+
+  private record Degrees(SectionPacker section, int vertexCount) {}
 
   private final BufferManager manager;
   private final SectionWriter writer;
@@ -46,13 +48,18 @@ public final class AdjacencyWriter implements AutoCloseable {
     this.weighted = weighted;
   }
 
+  /** Creates a writer whose TARGETS are empty, but count the edges. */
+  static AdjacencyWriter createForDegrees(BufferManager manager, SectionWriter writer) {
+    return new AdjacencyWriter(manager, writer, /* targetBitCount= */ 0, /* weighted= */ false);
+  }
+
   public void startPartition(int newVertexCount) {
     vertexCount = newVertexCount;
     edgeCount = 0;
-    SectionBuilder degrees = new SectionBuilder(manager);
+    SectionPacker degrees = new SectionPacker(manager);
     bufferedDegrees.add(new Degrees(degrees, vertexCount));
-    degreesAddress = degrees.appendArray((vertexCount + 1L) * Integer.BYTES);
-    bufferedBytes += degrees.getSize();
+    degreesAddress = degrees.appendNumbers(vertexCount + 1, Integer.BYTES, 1);
+    bufferedBytes += degrees.getSize() + PACKER_HEAP_BYTES;
   }
 
   /** Adds the next sorted records (source, target). {@code vertexOfSource} gives local indexes. */
@@ -64,7 +71,9 @@ public final class AdjacencyWriter implements AutoCloseable {
           degreesAddress, vertex, NativeMemory.getInt(degreesAddress, vertex) + next - first);
       first = next;
     }
-    appendColumn(edges.values, start, end, targets.getUnpackedSection(), targetBitCount);
+    if (targetBitCount > 0) {
+appendColumn(edges.values, start, end, targets.getUnpackedSection(), targetBitCount);
+}
     if (weighted) {
       appendColumn(edges.weights, start, end, weights, Long.SIZE);
     }
@@ -94,8 +103,8 @@ public final class AdjacencyWriter implements AutoCloseable {
     while (!bufferedDegrees.isEmpty()) {
       int partition = endPartition - bufferedDegrees.size();
       Degrees degrees = bufferedDegrees.remove();
-      try (SectionBuilder section = degrees.section()) {
-        writer.writeSection(section, SectionKind.DEGREES, partition, degrees.vertexCount());
+      try (SectionPacker section = degrees.section()) {
+ writer.writePackedSection(section, SectionKind.DEGREES, partition, degrees.vertexCount());
       }
     }
     bufferedBytes = 0;

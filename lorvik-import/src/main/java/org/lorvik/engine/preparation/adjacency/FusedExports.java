@@ -13,10 +13,11 @@ import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.GraphManifest;
 import org.lorvik.engine.proto.GraphProperties;
+import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.PreparationPhase;
+import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.SectionColumn;
-import org.lorvik.engine.proto.SortedRun;
 
 /**
  * Lets {@link AdjacencyStage} build the exports of a job's first layout from the edges that it has
@@ -26,12 +27,13 @@ public final class FusedExports {
   /**
    * With this much memory per edge of the largest partition, a task can hold both stages' buffers.
    */
-  private static final long MIN_BYTES_PER_EDGE = 512;
+  private static final long MIN_BYTES_PER_EDGE = 256;
 
   private FusedExports() {}
 
   /**
    * Sets the layout key if {@code state} writes a job's out-edges, and they suffice for a layout.
+   * Omits the edge lists if the job reads only that layout.
    */
   public static void selectLayout(TaskContext context, PreparationState.Builder state) {
     if (state.getPhase() != PreparationPhase.WRITE_ADJACENCY || state.hasGraph()) {
@@ -46,6 +48,13 @@ public final class FusedExports {
           .findFirst()
           .ifPresent(state::setLayoutKey);
     }
+    GraphRequirements requirements = context.requirements();
+    if (state.hasLayoutKey()
+        && requirements.getOmitsEdgeLists()
+        && requirements.getEdgeListsCount() == 0
+        && requirements.getLayoutsCount() == 1) {
+      state.getManifestBuilder().getPropertiesBuilder().setOmitsEdgeLists(true);
+    }
   }
 
   /** Returns the stage that completes the layout of the finished {@code graph}. */
@@ -53,14 +62,15 @@ public final class FusedExports {
       PreparationTask planner,
       GraphDescriptor graph,
       List<SectionColumn> exports,
-      List<SortedRun> references) {
+      PreparationResult results) {
     PreparationState previous = planner.getState();
     String name = StoredGraph.getLayoutName(previous.getLayoutKey());
     GraphManifest.Builder manifest = GraphManifest.newBuilder().setName(name);
     Manifests.addColumns(manifest, exports);
     return new NextStep.RunStage(
         planner
-            .createNextState(PreparationPhase.BUILD_ROWS, references)
+            .createNextState(PreparationPhase.BUILD_ROWS, results.getEdgeRunsList())
+.addAllRetainedEdgeRuns(results.getRetainedEdgeRunsList())
             .setGraph(graph)
             .setManifest(manifest)
             .setDestination(previous.getDestination().toBuilder().setName(name)));

@@ -38,7 +38,7 @@ final class ChunkWriter implements BatchSink, AutoCloseable {
   public void addBatch(RecordBatch batch) throws IOException {
     task.checkCancellation();
     if (edges == null) {
-      edges = new RunWriter(task, task.getMemoryBytes(16));
+      edges = RunWriter.createForLocalReader(task, task.getMemoryBytes(16));
     }
     edges.addBatch(batch);
     edgeCount += batch.count;

@@ -3,6 +3,7 @@ package org.lorvik.engine.preparation.layout;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.preparation.task.SectionWriter;
 
@@ -35,6 +36,42 @@ final class EntryList implements AutoCloseable {
       growBuffer(Math.max(newCount, capacity + capacity / 2));
     }
     count = (int) newCount;
+  }
+
+  /**
+   * Appends (row - {@code firstRow}, value - {@code firstValue}) for each record of {@code batch},
+   * whose columns are {@code rows} and {@code values} in either order.
+   */
+  void addRecords(long[] rows, long firstRow, long[] values, long firstValue, RecordBatch batch) {
+    int start = count;
+    setCount((long) start + batch.count);
+    Columns columns = getColumns().skipEntries(start);
+    long[] weights = batch.weights;
+    for (int index = 0, end = batch.count; index < end; index++) {
+      columns.setEntry(
+          index, (int) (rows[index] - firstRow), values[index] - firstValue, weights[index]);
+    }
+  }
+
+  /**
+   * Replaces the contents of {@code others} by the entries whose values are outside {@code
+   * [firstValue, endValue)}, and removes those here. Neither list has weights.
+   */
+  void moveOutsideEntries(long firstValue, long endValue, EntryList others) {
+    others.setCount(0);
+    others.setCount(count);
+    Columns inside = getColumns();
+    Columns outside = others.getColumns();
+    int outsideCount = 0;
+    for (int index = 0, end = count; index < end; index++) {
+      int row = inside.getRow(index);
+      long value = inside.getValue(index);
+      inside.setEntry(index - outsideCount, row, value, RecordSink.UNIT_WEIGHT);
+      outside.setEntry(outsideCount, row, value, RecordSink.UNIT_WEIGHT);
+      outsideCount += (int) (((value - firstValue) | (endValue - 1 - value)) >>> 63);
+    }
+    others.setCount(outsideCount);
+    count -= outsideCount;
   }
 
   /**

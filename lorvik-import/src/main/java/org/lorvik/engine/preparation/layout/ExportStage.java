@@ -24,7 +24,7 @@ public final class ExportStage implements PreparationStage {
       task.forEachItem(
           partition -> {
             try (PartitionEdges edges = prefetcher.takeEdges()) {
-              exports.addEdges(edges);
+              edges.scanBatches(batch -> exports.addBatch(partition, batch));
             }
             exports.finishPartition(partition);
           });
@@ -35,7 +35,8 @@ public final class ExportStage implements PreparationStage {
   @Override
   public NextStep finishStage(PreparationTask planner, PreparationResult results) {
     PreparationState.Builder state =
-        planner.createNextState(PreparationPhase.BUILD_ROWS, results.getEdgeRunsList());
+        planner.createNextState(PreparationPhase.BUILD_ROWS, results.getEdgeRunsList())
+.addAllRetainedEdgeRuns(results.getRetainedEdgeRunsList());
     Manifests.addColumns(state.getManifestBuilder(), results.getColumnsList());
     return new NextStep.RunStage(state);
   }

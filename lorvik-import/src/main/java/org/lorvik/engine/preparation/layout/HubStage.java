@@ -39,14 +39,17 @@ public final class HubStage implements PreparationStage {
     StoredGraph graph = task.openGraph();
     EdgeDirection direction = PartitionEdges.getDirection(task.getState().getLayoutKey());
     PreparationResult.Builder result = PreparationResult.newBuilder();
-    try (EntryList entries = new EntryList(task.getBufferManager(), false)) {
+    try (EntryList entries = new EntryList(task.getBufferManager(), false);
+EntryList remoteEdges = new EntryList(task.getBufferManager(), false)) {
       task.forEachItem(
           partition -> {
             if (partition % getPartitionStride(graph) == 0) {
               try (PartitionEdges edges = new PartitionEdges(graph, partition, direction, false)) {
-                edges.listEdges(PartitionEdges.Scope.REMOTE, entries);
+                edges.listEdges(entries);
               }
-              addSamples(graph, partition, entries, result);
+              long[] firstIndexes = graph.getFirstVertexIndexes();
+              entries.moveOutsideEntries(firstIndexes[partition], firstIndexes[partition + 1], remoteEdges);
+              addSamples(graph, partition, remoteEdges, result);
             }
           });
     }

@@ -5,20 +5,15 @@ import java.util.ArrayList;
 import java.util.List;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.StoredGraph;
-import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RecordBatch;
+import org.lorvik.engine.preparation.sort.RecordSource;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.SectionKind;
 
 /** The edges along which one partition's vertices send. */
-public final class PartitionEdges implements AutoCloseable {
-  /** Selects the edges whose targets are in this partition, in other partitions, or in any. */
-  enum Scope {
-    LOCAL,
-    REMOTE,
-    ALL
-  }
-
+public final class PartitionEdges implements RecordSource, AutoCloseable {
   private final List<Adjacency> adjacencies = new ArrayList<>();
   private final long firstIndex;
   private final int vertexCount;
@@ -63,27 +58,20 @@ public final class PartitionEdges implements AutoCloseable {
     return firstIndex;
   }
 
-  int getVertexCount() {
-    return vertexCount;
+  /** Scans records (source index, target index), ordered by source, target and weight bits. */
+  @Override
+  public void scanBatches(BatchSink sink) throws IOException {
+    if (adjacencies.size() > 1) {
+      mergeEdges(adjacencies.getFirst(), adjacencies.getLast(), sink);
+    } else {
+      scanEdges(adjacencies.getFirst(), sink);
+    }
   }
 
-  /**
-   * Replaces the contents of {@code edges} by (source, target) for the edges in {@code scope},
-   * ordered by source, then target, then weight bits.
-   */
-  void listEdges(Scope scope, EntryList edges) {
+  /** Replaces the contents of {@code edges} by (local source, target index), in that order. */
+  void listEdges(EntryList edges) throws IOException {
     edges.setCount(0);
-    edges.setCount(adjacencies.stream().mapToLong(each -> each.getFirstEdge(vertexCount)).sum());
-    if (adjacencies.size() > 1) {
-      mergeEdges(adjacencies.getFirst(), adjacencies.getLast(), edges);
-    } else {
-      EntryList.Columns columns = edges.getColumns();
-      adjacencies.getFirst().copyEdges(columns.values(), columns.weights());
-    }
-    NativeMemory.getSegment(edges.getColumns().rows(), (long) edges.getCount() * Integer.BYTES)
-        .fill((byte) 0);
-    markSources(edges);
-    selectEdges(edges, scope == Scope.REMOTE ? 0 : 1, scope == Scope.LOCAL ? 0 : 1);
+    scanBatches(batch -> edges.addRecords(batch.keys, firstIndex, batch.values, 0, batch));
   }
 
   @Override
@@ -91,41 +79,33 @@ public final class PartitionEdges implements AutoCloseable {
     adjacencies.forEach(Adjacency::close);
   }
 
-  /** Sets the row of each source's first edge to its distance from the previous edge's source. */
-  private void markSources(EntryList edges) {
-    EntryList.Columns columns = edges.getColumns();
-    Adjacency first = adjacencies.getFirst();
-    Adjacency second = adjacencies.size() > 1 ? adjacencies.getLast() : null;
-    for (int vertex = 1; vertex < vertexCount; vertex++) {
-      int edge = first.getFirstEdge(vertex) + (second == null ? 0 : second.getFirstEdge(vertex));
-      if (edge < edges.getCount()) {
-        columns.setRow(edge, columns.getRow(edge) + 1);
+  private void scanEdges(Adjacency adjacency, BatchSink sink) throws IOException {
+    RecordBatch batch = new RecordBatch();
+    int edgeCount = adjacency.getFirstEdge(vertexCount);
+    for (int first = 0, vertex = 0; first < edgeCount; ) {
+      batch.count = Math.min(RecordBatch.CAPACITY, edgeCount - first);
+      adjacency.getEdges(first, batch.count, batch.values, batch.weights);
+      vertex = fillSources(adjacency, vertex, first, batch);
+      first += batch.count;
+      sink.addBatch(batch);
+    }
+  }
+
+  /** Sets the keys of the edges from {@code firstEdge} on, and returns the last one's source. */
+  private int fillSources(Adjacency adjacency, int minVertex, int firstEdge, RecordBatch batch) {
+    for (int vertex = minVertex, start = 0; ; vertex++) {
+      int end = Math.min(batch.count, adjacency.getFirstEdge(vertex + 1) - firstEdge);
+      batch.fillKeys(start, end, firstIndex + vertex);
+      if (end == batch.count) {
+        return vertex;
       }
+      start = end;
     }
   }
 
-  /**
-   * Adds up the marked sources, and keeps the local edges if {@code localStep} is 1, and likewise
-   * the remote edges. No branch depends on a degree or a target.
-   */
-  private void selectEdges(EntryList edges, int localStep, int remoteStep) {
-    EntryList.Columns columns = edges.getColumns();
-    long minIndex = firstIndex;
-    long maxIndex = firstIndex + vertexCount - 1;
-    int count = 0;
-    for (int edge = 0, source = 0, end = edges.getCount(); edge < end; edge++) {
-      source += columns.getRow(edge);
-      long target = columns.getValue(edge);
-      columns.setEntry(count, source, target, columns.getWeight(edge));
-      int remoteMask = (int) (((target - minIndex) | (maxIndex - target)) >> 63);
-      count += localStep + (remoteMask & (remoteStep - localStep));
-    }
-    edges.setCount(count);
-  }
-
-  private void mergeEdges(Adjacency first, Adjacency second, EntryList edges) {
-    EntryList.Columns columns = edges.getColumns();
-    for (int vertex = 0, firstEdge = 0, secondEdge = 0, count = 0; vertex < vertexCount; vertex++) {
+  private void mergeEdges(Adjacency first, Adjacency second, BatchSink sink) throws IOException {
+    RecordBatch batch = new RecordBatch();
+    for (int vertex = 0, firstEdge = 0, secondEdge = 0; vertex < vertexCount; vertex++) {
       int firstEnd = first.getFirstEdge(vertex + 1);
       int secondEnd = second.getFirstEdge(vertex + 1);
       while (firstEdge < firstEnd || secondEdge < secondEnd) {
@@ -134,10 +114,11 @@ public final class PartitionEdges implements AutoCloseable {
                 || (firstEdge < firstEnd && precedesEdge(first, firstEdge, second, secondEdge));
         Adjacency adjacency = isFirst ? first : second;
         int edge = isFirst ? firstEdge++ : secondEdge++;
-        columns.setEntry(
-            count++, vertex, adjacency.getTarget(edge), getWeightBits(adjacency, edge));
+        batch.addRecord(
+            firstIndex + vertex, adjacency.getTarget(edge), getWeightBits(adjacency, edge), sink);
       }
     }
+    batch.flushRecords(sink);
   }
 
   private static boolean precedesEdge(

@@ -5,8 +5,6 @@ import java.util.Arrays;
 import org.lorvik.engine.graph.DeltaCoding;
 import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.graph.SectionPacker;
-import org.lorvik.engine.graph.StoredGraph;
-import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.preparation.task.Manifests;
 import org.lorvik.engine.preparation.task.NextStep;
@@ -22,14 +20,14 @@ import org.lorvik.engine.proto.SectionKind;
 public final class RowStage implements PreparationStage {
   @Override
   public PreparationResult runTask(PreparationTask task) throws IOException {
-    StoredGraph graph = task.openGraph();
-    try (ShuffleReader reader =
-            task.openRuns(task.getState().getEdgeRunsList(), graph.getFirstVertexIndexes());
+    long[] firstIndexes = task.getFirstVertexIndexes();
+    try (ShuffleReader references = task.openRuns(task.getState().getEdgeRunsList(), firstIndexes);
+        ShuffleReader edges = task.openRuns(task.getState().getRetainedEdgeRunsList(), firstIndexes);
         SectionWriter writer = new SectionWriter(task, "rows");
         // A load reads all ghosts before any rows.
         SectionWriter ghostWriter = new SectionWriter(task, "imports");
-        RowBuilder builder = new RowBuilder(task, graph, writer, ghostWriter)) {
-      task.forEachItem(partition -> builder.writePartition(partition, reader));
+        RowBuilder builder = new RowBuilder(task, firstIndexes, writer, ghostWriter)) {
+      task.forEachItem(partition -> builder.writePartition(partition, edges, references));
       return writer.commitFile().mergeFrom(ghostWriter.commitFile().build()).build();
     }
   }
@@ -48,7 +46,7 @@ public final class RowStage implements PreparationStage {
     // By task, which has the same partitions as the one that wrote their exports.
     private final long[] provisionalFirstSlots;
     private final long[] firstSlots;
-    private final EdgePrefetcher prefetcher;
+    private final long[] firstIndexes;
     private final EntryList entries;
     private final EntryList outEdges;
     private final EntrySorter sorter;
@@ -56,7 +54,7 @@ public final class RowStage implements PreparationStage {
     private final SectionPacker rows;
 
     RowBuilder(
-        PreparationTask task, StoredGraph graph, SectionWriter writer, SectionWriter ghostWriter) {
+        PreparationTask task, long[] firstIndexes, SectionWriter writer, SectionWriter ghostWriter) {
       outEdges = new EntryList(task.getBufferManager(), false);
       ghosts = new SectionBuilder(task.getBufferManager());
       rows = new SectionPacker(task.getBufferManager());
@@ -68,34 +66,33 @@ public final class RowStage implements PreparationStage {
       Arrays.setAll(
           provisionalFirstSlots,
           index ->
-              ExportWriter.getProvisionalFirstSlot(state, graph.getFirstVertexIndexes(), index));
+              ExportWriter.getProvisionalFirstSlot(state, firstIndexes, index));
       long[] slotsByPartition =
           task.getUnfinishedTable().getFirstElementIndexes(SectionKind.EXPORTS);
       firstSlots =
           state.getTaskBoundsList().stream().mapToLong(item -> slotsByPartition[item]).toArray();
-      prefetcher =
-          new EdgePrefetcher(task, graph, PartitionEdges.getDirection(key), key.getWeighted());
-      entries = new EntryList(task.getBufferManager(), key.getWeighted());
+      this.firstIndexes = firstIndexes;
+entries = new EntryList(task.getBufferManager(), key.getWeighted());
       sorter = new EntrySorter(task.getBufferManager(), key.getWeighted());
     }
 
-    void writePartition(int partition, ShuffleReader reader) throws IOException {
-      long firstIndex;
-      int vertexCount;
-      try (PartitionEdges edges = prefetcher.takeEdges()) {
-        firstIndex = edges.getFirstIndex();
-        vertexCount = edges.getVertexCount();
-        edges.listEdges(PartitionEdges.Scope.LOCAL, entries);
+    void writePartition(int partition, ShuffleReader edges, ShuffleReader references) throws IOException {
+      long firstIndex = firstIndexes[partition];
+      int vertexCount = (int) (firstIndexes[partition + 1] - firstIndex);
+      entries.setCount(0);
+      if (PartitionEdges.isMirrored(key)) {
+        edges.readBatches(partition, batch -> entries.addRecords(batch.keys, firstIndex, batch.values, 0, batch));
+        entries.moveOutsideEntries(firstIndex, firstIndex + vertexCount, outEdges);
         transposeEntries(firstIndex, 0);
-        if (PartitionEdges.isMirrored(key)) {
-          transposeEntries(1, entries.getCount());
-          sorter.sortEntries(entries, 0);
-          edges.listEdges(PartitionEdges.Scope.REMOTE, outEdges);
-          sorter.sortEntries(outEdges, 0);
-        }
+        transposeEntries(1, entries.getCount());
+        sorter.sortEntries(entries, 0);
+        sorter.sortEntries(outEdges, 0);
+      } else {
+        edges.readBatches(
+            partition, batch -> entries.addRecords(batch.values, firstIndex, batch.keys, firstIndex - 1, batch));
       }
       int localCount = entries.getCount();
-      reader.readBatches(partition, batch -> addBatch(batch, firstIndex));
+      references.readBatches(partition, batch -> entries.addRecords(batch.keys, firstIndex, batch.values, 0, batch));
       // The runs are in slot order, unless a stage has merged them.
       if (!isAscending(localCount)) {
         sorter.sortEntries(entries, localCount);
@@ -109,7 +106,6 @@ public final class RowStage implements PreparationStage {
 
     @Override
     public void close() {
-      prefetcher.close();
       entries.close();
       outEdges.close();
       sorter.close();
@@ -126,19 +122,6 @@ public final class RowStage implements PreparationStage {
         int row = columns.getRow(index);
         columns.setRow(start + index, (int) (columns.getValue(index) - firstValue));
         columns.setValue(start + index, row + 1L);
-      }
-    }
-
-    private void addBatch(RecordBatch references, long firstIndex) {
-      int start = entries.getCount();
-      entries.setCount((long) start + references.count);
-      EntryList.Columns columns = entries.getColumns();
-      long[] targets = references.keys;
-      long[] slots = references.values;
-      long[] weights = references.weights;
-      for (int index = 0, end = references.count; index < end; index++) {
-        columns.setEntry(
-            start + index, (int) (targets[index] - firstIndex), slots[index], weights[index]);
       }
     }
 

@@ -26,7 +26,7 @@ public final class TransposeStage implements PreparationStage {
       task.forEachItem(
           _ -> {
             try (PartitionEdges edges = prefetcher.takeEdges()) {
-              edges.listEdges(PartitionEdges.Scope.ALL, entries);
+              edges.listEdges(entries);
               shuffle.addTransposed(entries, edges.getFirstIndex());
             }
           });

@@ -61,8 +61,8 @@ public final class MergeStage implements PreparationStage {
             .addAllIdRuns(reader.getIdRunsList())
             .addAllBitmapRuns(reader.getBitmapRunsList())
             .addAllRunDirectories(reader.getRunDirectoriesList());
-    // The edges of chunks are not merged, so their directory stays in use.
-    if (!readsChunks) {
+    // Retained edges and those of chunks are not merged, so their directory stays in use.
+    if (!readsChunks && reader.getRetainedEdgeRunsCount() == 0) {
       reader.clearRunDirectories();
     }
     state.setReaderState(reader.clearEdgeRuns().clearIdRuns().clearBitmapRuns());

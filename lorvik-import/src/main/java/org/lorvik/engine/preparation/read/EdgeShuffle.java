@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.RunSorter;
 import org.lorvik.engine.preparation.task.PreparationTask;
 import org.lorvik.engine.proto.PreparationResult;
 
@@ -14,22 +15,25 @@ import org.lorvik.engine.proto.PreparationResult;
  */
 public final class EdgeShuffle implements BatchSink, AutoCloseable {
   private final PartitionSampler sampler;
-  private final RecordSorter edges;
+  private final PreparationTask task;
+  private @Nullable RunSorter edges;
 
   /** Reversed edges do not arrive in rows, so they would make the other sorter slower. */
   private final @Nullable RecordSorter reversedEdges;
 
   public EdgeShuffle(PreparationTask task, PartitionSampler sampler) {
     this.sampler = sampler;
-    boolean isUndirected = task.getInput().getUndirected();
-    edges = RecordSorter.createForShuffle(task, isUndirected ? 4 : 10);
-    reversedEdges = isUndirected ? RecordSorter.createForShuffle(task, 6) : null;
+    this.task = task;
+    reversedEdges = task.getInput().getUndirected() ? RecordSorter.createForShuffle(task, 6) : null;
   }
 
   /** Leaves {@code batch} unchanged. */
   @Override
   public void addBatch(RecordBatch batch) throws IOException {
     sampler.addEdges(batch);
+    if (edges == null) {
+edges = RunSorter.create(task, reversedEdges == null ? 10 : 4, batch);
+}
     edges.addBatch(batch);
     if (reversedEdges != null) {
       batch.swapKeysAndValues();
@@ -40,7 +44,8 @@ public final class EdgeShuffle implements BatchSink, AutoCloseable {
   }
 
   public void finishRuns(PreparationResult.Builder result) throws IOException {
-    result.addAllEdgeRuns(edges.finishRuns());
+if (edges != null) {
+    result.addAllEdgeRuns(edges.finishRuns());}
     if (reversedEdges != null) {
       result.addAllEdgeRuns(reversedEdges.finishRuns());
     }
@@ -48,7 +53,8 @@ public final class EdgeShuffle implements BatchSink, AutoCloseable {
 
   @Override
   public void close() {
-    edges.close();
+if (edges != null) {
+    edges.close();}
     if (reversedEdges != null) {
       reversedEdges.close();
     }

@@ -19,6 +19,7 @@ final class ColumnEncoder {
   private final long[] exceptionPositions = new long[PackedColumn.MAX_VALUE_COUNT];
   private final long[] exceptionBits = new long[PackedColumn.MAX_VALUE_COUNT];
   private final int[] countsByWidth = new int[Long.SIZE + 1];
+  private final RowDeltas deltas = new RowDeltas();
   private final boolean predictsValues;
   private int remainingSkipCount;
   private int remainingRowSkipCount;
@@ -39,31 +40,31 @@ final class ColumnEncoder {
       return;
     }
 
-    section.appendBytes(rowCount, Long.BYTES);
-    section.appendBytes(PackedColumn.ROW_KEYS, 2);
-    appendFields(rowLastIndexes, rowCount, Byte.SIZE, section);
     for (int row = 0; row < rowCount; row++) {
       rowKeys[row] = keys[start + (int) rowLastIndexes[row]];
     }
-    appendColumn(rowKeys, 0, rowCount, section);
+    appendRowKeys(rowKeys, rowLastIndexes, rowCount, section);
+  }
+
+  /** Appends a column with one key per row, given the index of each row's last record. */
+  void appendRowKeys(long[] keys, long[] lastIndexes, int rowCount, SectionBuilder section) {
+    appendHeader(rowCount, PackedColumn.ROW_KEYS, 0, section);
+    appendFields(lastIndexes, rowCount, Byte.SIZE, section);
+    appendColumn(keys, 0, rowCount, section);
+  }
+
+  static void appendHeader(long base, int format, int bitCount, SectionBuilder section) {
+    long address = section.reserveBytes(PackedColumn.HEADER_BYTES);
+    NativeMemory.setLong(address, 0, base);
+    NativeMemory.setUnsignedShort(address + Long.BYTES, 0, bitCount << Byte.SIZE | format);
+    section.appendReservedBytes(address + PackedColumn.HEADER_BYTES);
   }
 
   /** Appends {@code values[start, end)}, as {@link RowDeltas} if that saves an eighth. */
   void appendValues(long[] keys, long[] values, int start, int end, SectionBuilder section) {
-    int count = end - start;
     if (!RecordBatch.isAscending(values, start, end) && --remainingRowSkipCount < 0) {
-      long header =
-          section.reserveBytes(PackedColumn.HEADER_BYTES + RowDeltas.getMaxEncodedSize(count));
-      int size =
-          RowDeltas.encodeValues(keys, values, start, count, header + PackedColumn.HEADER_BYTES);
-      int plainBitCount =
-          BitPacking.countBits(
-              RecordBatch.findMax(values, start, end, Long.MIN_VALUE)
-                  - RecordBatch.findMin(values, start, end, Long.MAX_VALUE));
-      if (size * Byte.SIZE <= count * plainBitCount / 8 * 7) {
-        NativeMemory.setLong(header, 0, 0);
-        NativeMemory.setUnsignedShort(header + Long.BYTES, 0, PackedColumn.ROW_DELTAS);
-        section.appendReservedBytes(header + PackedColumn.HEADER_BYTES + size);
+      if (deltas.tryEncodeValues(keys, values, start, end, section)) {
+        deltas.appendColumn(section);
         remainingRowSkipCount = 0;
         return;
       }
@@ -93,8 +94,7 @@ final class ColumnEncoder {
       remainingSkipCount = SKIPPED_FRAME_COUNT;
       subtractMin(column, start, count, min);
     }
-    section.appendBytes(min, Long.BYTES);
-    section.appendBytes(bitCount << Byte.SIZE | shift, 2);
+appendHeader(min, shift, bitCount, section);
     for (int index = 0; shift > 0 && index < count; index++) {
       residuals[index] >>>= shift;
     }
@@ -126,10 +126,8 @@ final class ColumnEncoder {
     }
     int exceptionCount = lowWidth < maxWidth ? extractExceptions(count, lowWidth) : 0;
     int highWidth = roundWidth(Math.max(0, maxWidth - lowWidth));
-    section.appendBytes(firstValue, Long.BYTES);
-    section.appendBytes(lowWidth << Byte.SIZE | format, 2);
-    section.appendBytes(step, Long.BYTES);
-    section.appendBytes(highWidth << Byte.SIZE | exceptionCount, 2);
+appendHeader(firstValue, format, lowWidth, section);
+appendHeader(step, exceptionCount, highWidth, section);
     appendFields(residuals, count, lowWidth, section);
     appendFields(exceptionPositions, exceptionCount, Byte.SIZE, section);
     appendFields(exceptionBits, exceptionCount, highWidth, section);
@@ -139,16 +137,11 @@ final class ColumnEncoder {
   /** Stores the index of each row's last record in the frame, and returns the row count. */
   private int findRows(long[] keys, int start, int end) {
     int rowCount = 0;
-    for (int index = start + 1; index < end; index++) {
-      if (keys[index] != keys[index - 1]) {
-        rowLastIndexes[rowCount++] = index - 1L - start;
-        if (rowCount * MIN_MEAN_ROW_LENGTH > end - start) {
-          break;
-        }
-      }
+    for (int first = start; first < end && rowCount * MIN_MEAN_ROW_LENGTH <= end - start; ) {
+      first = RecordBatch.findRowEnd(keys, first, end);
+      rowLastIndexes[rowCount++] = first - 1L - start;
     }
-    rowLastIndexes[rowCount] = end - 1L - start;
-    return rowCount + 1;
+    return rowCount;
   }
 
   /** Returns the union of the differences' bits. */

@@ -84,11 +84,29 @@ public final class RecordBatch {
 
   /** Returns the first index after {@code start} with another key, but at most {@code end}. */
   public int findKeyEnd(int start, int end) {
+    return findRowEnd(keys, start, end);
+  }
+
+  static int findRowEnd(long[] keys, int start, int end) {
+    long key = keys[start];
     int index = start + 1;
-    while (index < end && keys[index] == keys[start]) {
+    // One branch tests four keys.
+    while (index + 4 <= end
+        && ((keys[index] ^ key) | (keys[index + 1] ^ key) | (keys[index + 2] ^ key) | (keys[index + 3] ^ key)) == 0) {
+      index += 4;
+    }
+    while (index < end && keys[index] == key) {
       index++;
     }
     return index;
+  }
+
+  /** Sets the keys from {@code start} up to {@code end}. */
+  public void fillKeys(int start, int end, long key) {
+    long[] column = keys;
+    for (int index = start; index < end; index++) {
+      column[index] = key;
+    }
   }
 
   public void swapKeysAndValues() {

@@ -9,7 +9,7 @@ import org.lorvik.engine.proto.SortedRun;
  * Sorts any number of records in bounded memory, spilling sorted runs to storage. The records are
  * either scanned in order by the same task, or handed to the next stage as runs.
  */
-public final class RecordSorter implements RecordSink, BatchSink, RecordSource, AutoCloseable {
+public final class RecordSorter implements RecordSink, RunSorter, RecordSource {
   // A larger buffer costs page faults and cache misses, and only saves the readers some requests.
   // In remote storage the requests cost more.
   private static final long MIN_USEFUL_BYTES = 32 << 20;
@@ -17,7 +17,7 @@ public final class RecordSorter implements RecordSink, BatchSink, RecordSource, 
   private static final int REMOTE_FACTOR = 4;
 
   private final SortContext task;
-  private final long maxBytes;
+  private final long rowMemoryBytes;
   private final long memoryBytes;
   private final boolean sortsValues;
   private final List<SortedRun> runs = new ArrayList<>();
@@ -31,15 +31,15 @@ public final class RecordSorter implements RecordSink, BatchSink, RecordSource, 
 
   /** Creates a sorter that uses at most {@code memoryShare} sixteenths of the task's memory. */
   public RecordSorter(SortContext task, int memoryShare) {
-    this(task, memoryShare, true);
+    this(task, memoryShare, /* sortsValues= */ true, /* isScanned= */ true);
   }
 
-  private RecordSorter(SortContext task, int memoryShare, boolean sortsValues) {
+  private RecordSorter(SortContext task, int memoryShare, boolean sortsValues, boolean isScanned) {
     this.sortsValues = sortsValues;
     this.task = task;
-
-    maxBytes = task.getMemoryBytes(memoryShare);
+    long maxBytes = task.getMemoryBytes(memoryShare);
     memoryBytes = Math.min(maxBytes, getUsefulBytes(task));
+    rowMemoryBytes = isScanned ? maxBytes : memoryBytes;
     records =
         new PackedRecords(
             task.getBufferManager(), memoryBytes < maxBytes ? memoryBytes / 2 : memoryBytes);
@@ -54,7 +54,12 @@ public final class RecordSorter implements RecordSink, BatchSink, RecordSource, 
 
   /** Creates a sorter that orders only the keys, which is all that the next stage needs. */
   public static RecordSorter createForShuffle(SortContext task, int memoryShare) {
-    return new RecordSorter(task, memoryShare, false);
+    return new RecordSorter(task, memoryShare, /* sortsValues= */ false, /* isScanned= */ false);
+  }
+
+  /** Creates a sorter that orders only the keys, for a scan by the same task. */
+  public static RecordSorter createForGrouping(SortContext task, int memoryShare) {
+    return new RecordSorter(task, memoryShare, /* sortsValues= */ false, /* isScanned= */ true);
   }
 
   @Override
@@ -73,8 +78,8 @@ public final class RecordSorter implements RecordSink, BatchSink, RecordSource, 
     if (!isBufferChosen && GroupedRecords.isSuitable(batch)) {
       replaceBuffer(
           sortsValues
-              ? new SortedRows(task.getBufferManager(), batch.isWeighted(), maxBytes)
-              : new GroupedRecords(task.getBufferManager(), batch.isWeighted(), memoryBytes));
+              ? new SortedRows(task.getBufferManager(), batch.isWeighted(), rowMemoryBytes)
+              : new GroupedRecords(task.getBufferManager(), batch.isWeighted(), rowMemoryBytes));
     }
     isBufferChosen = true;
     for (int start = firstIndex; start < endIndex; ) {
@@ -112,7 +117,7 @@ public final class RecordSorter implements RecordSink, BatchSink, RecordSource, 
     }
   }
 
-  /** Writes the buffered records and returns every run. */
+  @Override
   public List<SortedRun> finishRuns() throws IOException {
     pending.flushRecords(this);
     spillRecords();

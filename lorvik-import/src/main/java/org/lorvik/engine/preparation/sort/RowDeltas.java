@@ -1,46 +1,111 @@
 package org.lorvik.engine.preparation.sort;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.stream.IntStream;
+import org.lorvik.engine.graph.BitPacking;
+import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.memory.NativeMemory;
 
 /**
- * Codes the values of rows, which are consecutive records with equal keys. A value is its zigzag
- * difference from the successor of the row's last near value, which is the key at first. The
+ * Codes one frame's values by rows, which are consecutive records with equal keys. A value is its
+ * zigzag difference from the successor of the row's last near value, which is the key at first. The
  * differences' byte counts come first, in four bits each, and then their bytes.
  */
 final class RowDeltas {
   /** A value with a longer difference, such as a link to another host, predicts nothing. */
   private static final int MAX_NEAR_BYTES = 3;
 
-  private RowDeltas() {}
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  static int getMaxEncodedSize(int count) {
-    return getLengthBytes(count) + count * Long.BYTES;
+  /** By byte count. */
+  private static final long[] BYTE_MASKS =
+      IntStream.range(0, 16).mapToLong(count -> count >= 8 ? -1 : (1L << Byte.SIZE * count) - 1).toArray();
+
+  private final byte[] lengths = new byte[PackedColumn.MAX_VALUE_COUNT + Long.BYTES];
+  private final byte[] differences = new byte[(PackedColumn.MAX_VALUE_COUNT + 1) * Long.BYTES];
+  private int valueCount;
+  private int size;
+
+  /** Returns the bytes that {@link #encodeRow} may write. */
+  static int getMaxRowBytes(int count) {
+    return count * (1 + Long.BYTES) + Long.BYTES;
   }
 
-  /** Encodes {@code count} values from {@code start} on, and returns the size. */
-  static int encodeValues(long[] keys, long[] values, int start, int count, long address) {
-    int size = getLengthBytes(count);
-    long key = ~keys[start];
-    long prediction = 0;
-    int lengths = 0;
+  /**
+   * Writes one length byte for each of {@code values[start, end)}, and then their differences.
+   * Returns the size of the differences.
+   */
+  static int encodeRow(long key, long[] values, int start, int end, long address) {
+    int count = end - start;
+    int position = count;
+    long prediction = key + 1;
     for (int index = 0; index < count; index++) {
-      if (keys[start + index] != key) {
-        key = keys[start + index];
-        prediction = key + 1;
-      }
-      long difference = values[start + index] - prediction;
+      long value = values[start + index];
+      long difference = value - prediction;
       long code = (difference << 1) ^ (difference >> 63);
       int length = (71 - Long.numberOfLeadingZeros(code)) >>> 3;
       prediction += (difference + 1) & getNearMask(length);
-      NativeMemory.setLongAtOffset(address, size, code);
-      size += length;
-      lengths = (lengths & -(index & 1)) | length << ((index & 1) << 2);
-      NativeMemory.setByte(address, index >>> 1, (byte) lengths);
+      NativeMemory.setLongAtOffset(address, position, code);
+      NativeMemory.setByte(address, index, (byte) length);
+      position += length;
     }
-    return size;
+    return position - count;
   }
 
-  /** Reverses {@link #encodeValues}, and returns the size. */
+  /** Returns whether differences of {@code size} bytes save an eighth of the bit-packed values. */
+  static boolean isCompact(long[] values, int start, int end, int size) {
+    int plainBitCount =
+        BitPacking.countBits(
+            RecordBatch.findMax(values, start, end, Long.MIN_VALUE)
+                - RecordBatch.findMin(values, start, end, Long.MAX_VALUE));
+    return (getLengthBytes(end - start) + size) * Byte.SIZE <= (end - start) * plainBitCount / 8 * 7;
+  }
+
+  /** Adds a result of {@link #encodeRow}. Its key must differ from the previous row's. */
+  void addRow(long address, int count, int differenceBytes) {
+    copyWords(address, lengths, valueCount, count);
+    copyWords(address + count, differences, size, differenceBytes);
+    valueCount += count;
+    size += differenceBytes;
+  }
+
+  /** Adds the rows from {@code start} up to {@code end}, unless they would not be compact. */
+  boolean tryEncodeValues(long[] keys, long[] values, int start, int end, SectionBuilder scratch) {
+    long address = scratch.reserveBytes(getMaxRowBytes(end - start));
+    for (int first = start, next; first < end; first = next) {
+      next = RecordBatch.findRowEnd(keys, first, end);
+      addRow(address, next - first, encodeRow(keys[first], values, first, next, address));
+    }
+    if (!isCompact(values, start, end, size)) {
+      valueCount = 0;
+      size = 0;
+    }
+    return valueCount > 0;
+  }
+
+  /** Appends the rows as a {@link PackedColumn}, and removes them. */
+  void appendColumn(SectionBuilder section) {
+    ColumnEncoder.appendHeader(0, PackedColumn.ROW_DELTAS, 0, section);
+    int lengthBytes = getLengthBytes(valueCount);
+    long address = section.reserveBytes(lengthBytes + size + Integer.BYTES);
+    WORDS.set(lengths, valueCount, 0L);
+    for (int word = 0; word * Long.BYTES < valueCount; word++) {
+      long bytes = (long) WORDS.get(lengths, word * Long.BYTES);
+      NativeMemory.setInt(address, word, (int) Long.compress(bytes, 0x0f0f0f0f0f0f0f0fL));
+    }
+    MemorySegment.copy(
+        differences, 0, NativeMemory.getSegment(address + lengthBytes, size), ValueLayout.JAVA_BYTE, 0, size);
+    section.appendReservedBytes(address + lengthBytes + size);
+    valueCount = 0;
+    size = 0;
+  }
+
+  /** Decodes a column without its header, and returns its size. */
   static int decodeValues(long address, int count, long[] keys, long[] values) {
     int size = getLengthBytes(count);
     long key = ~keys[0];
@@ -51,14 +116,20 @@ final class RowDeltas {
         prediction = key + 1;
       }
       int length = NativeMemory.getByte(address, index >>> 1) >>> ((index & 1) << 2) & 15;
-      // Two shifts give an empty mask for a length of 0.
-      long code = NativeMemory.getLongAtOffset(address, size) & ~(-1L << 4 * length << 4 * length);
+      long code = NativeMemory.getLongAtOffset(address, size) & BYTE_MASKS[length];
       size += length;
       long difference = (code >>> 1) ^ -(code & 1);
       values[index] = prediction + difference;
       prediction += (difference + 1) & getNearMask(length);
     }
     return size;
+  }
+
+  /** Copies up to seven more bytes than {@code byteCount}. */
+  private static void copyWords(long address, byte[] target, int start, int byteCount) {
+    for (int offset = 0; offset < byteCount; offset += Long.BYTES) {
+      WORDS.set(target, start + offset, NativeMemory.getLongAtOffset(address, offset));
+    }
   }
 
   private static int getLengthBytes(int count) {

@@ -6,6 +6,7 @@ import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.SectionKind;
@@ -35,18 +36,36 @@ public final class RunWriter implements BatchSink, AutoCloseable {
   private final SectionBuilder block;
   private final SectionBuilder index;
   private final int blockBytes;
+  private final int frameCapacity;
+  private final boolean isShuffled;
   private final SortedRun.Builder run = SortedRun.newBuilder().setMinKey(Long.MAX_VALUE);
   private final ColumnEncoder[] encoders = new ColumnEncoder[3];
   private boolean isBlockStarted;
 
   /** Starts a run whose blocks suit a sort buffer of {@code memoryBytes}. */
   public RunWriter(SortContext task, long memoryBytes) throws IOException {
-    Arrays.setAll(encoders, _ -> new ColumnEncoder(task.getRequestConcurrency() > 1));
+    this(task, memoryBytes, /* isShuffled= */ true);
+  }
+
+  private RunWriter(SortContext task, long memoryBytes, boolean isShuffled) throws IOException {
+    this.isShuffled = isShuffled;
+    Arrays.setAll(encoders, _ -> new ColumnEncoder(isShuffled && task.getRequestConcurrency() > 1));
     run.setLocation(task.createRunLocation()).setTaskIndex(task.getTaskIndex());
     output = task.getStorage().createFile(run.getLocation(), Durability.TEMPORARY);
     blockBytes = Math.min(MAX_BLOCK_BYTES, RecordSorter.getBlockBytes(memoryBytes));
+    frameCapacity = getFrameCapacity(memoryBytes);
     block = new SectionBuilder(task.getBufferManager());
     index = new SectionBuilder(task.getBufferManager());
+  }
+
+  /** Starts a run that normally crosses no network, so that its values are only bit-packed. */
+  public static RunWriter createForLocalReader(SortContext task, long memoryBytes) throws IOException {
+    return new RunWriter(task, memoryBytes, /* isShuffled= */ false);
+  }
+
+  /** Returns the most records in a frame of a run for a sort buffer of {@code memoryBytes}. */
+  static int getFrameCapacity(long memoryBytes) {
+    return Math.min(PackedColumn.MAX_VALUE_COUNT, RecordSorter.getBlockBytes(memoryBytes) / Long.BYTES);
   }
 
   /** Writes {@code records}, which are not empty. */
@@ -95,23 +114,46 @@ public final class RunWriter implements BatchSink, AutoCloseable {
   /** Leaves {@code batch} unchanged. */
   @Override
   public void addBatch(RecordBatch batch) throws IOException {
-    run.setMinKey(Math.min(run.getMinKey(), batch.keys[0]))
-        .setMaxKey(batch.keys[batch.count - 1])
-        .setWeighted(run.getWeighted() || batch.isWeighted());
-    int frameRecordCount = Math.min(PackedColumn.MAX_VALUE_COUNT, blockBytes / Long.BYTES);
-    for (int start = 0; start < batch.count; start += frameRecordCount) {
-      if (!isBlockStarted) {
-        isBlockStarted = true;
-        index.appendBytes(batch.keys[start], Long.BYTES);
-      }
-      int end = Math.min(batch.count, start + frameRecordCount);
-      block.appendBytes(end - start, Character.BYTES);
+    boolean isWeighted = batch.isWeighted();
+    for (int start = 0; start < batch.count; start += frameCapacity) {
+      int end = Math.min(batch.count, start + frameCapacity);
+      startFrame(batch.keys[start], batch.keys[end - 1], end - start);
       encoders[0].appendKeys(batch.keys, start, end, block);
-      encoders[1].appendValues(batch.keys, batch.values, start, end, block);
-      encoders[2].appendColumn(batch.weights, start, end, block);
-      if (block.getSize() >= blockBytes) {
-        finishBlock();
+      if (isShuffled) {
+        encoders[1].appendValues(batch.keys, batch.values, start, end, block);
+      } else {
+        encoders[1].appendColumn(batch.values, start, end, block);
       }
+      finishFrame(isWeighted ? batch.weights : null, start, end);
+    }
+  }
+
+  void addFrame(RowFrame frame) throws IOException {
+    startFrame(frame.keys[0], frame.keys[frame.rowCount - 1], frame.recordCount);
+    encoders[0].appendRowKeys(frame.keys, frame.lastIndexes, frame.rowCount, block);
+    frame.deltas.appendColumn(block);
+    finishFrame(frame.isWeighted ? frame.weights : null, 0, frame.recordCount);
+  }
+
+  private void startFrame(long firstKey, long lastKey, int recordCount) {
+    run.setMinKey(Math.min(run.getMinKey(), firstKey)).setMaxKey(lastKey);
+    if (!isBlockStarted) {
+      isBlockStarted = true;
+      index.appendBytes(firstKey, Long.BYTES);
+    }
+    block.appendBytes(recordCount, Character.BYTES);
+  }
+
+  /** Appends {@code weights[start, end)}, which are all 1 if it is null. */
+  private void finishFrame(long @Nullable [] weights, int start, int end) throws IOException {
+    if (weights == null) {
+      ColumnEncoder.appendHeader(RecordSink.UNIT_WEIGHT, 0, 0, block);
+    } else {
+      run.setWeighted(true);
+      encoders[2].appendColumn(weights, start, end, block);
+    }
+    if (block.getSize() >= blockBytes) {
+      finishBlock();
     }
   }
 

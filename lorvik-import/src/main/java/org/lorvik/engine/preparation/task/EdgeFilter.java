@@ -48,7 +48,7 @@ public final class EdgeFilter {
    * weight, so the rounding of a sum does not depend on the input's order.
    */
   public void scanEdges(RecordSource edges, BatchSink sink) throws IOException {
-    if (dropsSelfLoops || dropsDuplicates) {
+    if (dropsEdges()) {
 
       BatchSink keptSink = hasPairedSelfLoops ? copySelfLoops(2, sink) : sink;
       edges.scanBatches(batch -> filterBatch(batch, keptSink));
@@ -56,6 +56,10 @@ public final class EdgeFilter {
     } else {
       edges.scanBatches(sink);
     }
+  }
+
+  public boolean dropsEdges() {
+    return dropsSelfLoops || dropsDuplicates;
   }
 
   /** Returns a sink for unsorted edges that passes on all but the dropped self-loops. */

@@ -209,6 +209,7 @@ public final class PreparationTask implements SortContext {
         .clearBitmapRuns()
         .clearEdgeRuns()
         .addAllEdgeRuns(runs)
+.clearRetainedEdgeRuns()
         .clearInputChunks()
         .clearClustering()
         .clearChunkDirectories()

@@ -26,8 +26,8 @@ public final class SectionWriter implements AutoCloseable {
   public SectionWriter(PreparationTask task, String contentName) throws IOException {
     endPartition = task.getEndItem();
     fileName = createFileName(task, contentName, task.getTaskIndex());
-    String directory = task.getState().getDestination().getDataDirectory();
-    output = task.getStorage().createFile(directory + "/" + fileName, Durability.DURABLE);
+    String location = task.getState().getDestination().getDataDirectory() + "/" + fileName;
+    output = task.getContext().runDirectories().addLocalCopy(location, task.getStorage().createFile(location, Durability.DURABLE));
   }
 
   /** Returns a name for a data file that no other attempt of any job uses. */

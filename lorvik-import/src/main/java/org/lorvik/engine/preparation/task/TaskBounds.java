@@ -9,6 +9,7 @@ import org.lorvik.engine.proto.PreparationState;
 /** Groups consecutive splits, chunks or partitions into tasks. */
 public final class TaskBounds {
   private static final int MAX_TASK_COUNT = 8192;
+  private static final int MAX_WAVE_COUNT = 4;
   private static final long MAX_EDGES_PER_TASK = 64 << 20;
   private static final long SORT_BYTES_PER_EDGE = 32;
 
@@ -25,9 +26,11 @@ public final class TaskBounds {
     long inMemoryCount = edgeCount * SORT_BYTES_PER_EDGE / context.taskMemoryBytes();
     long threadCount = Math.max(1, context.clusterThreadCount());
     long usefulCount = Math.max(efficientCount, inMemoryCount);
-    // Whole waves of tasks keep every thread busy; a second wave overlaps computing with fsync.
+    // Whole waves of tasks keep every thread busy, and several let faster workers run more tasks.
     long parallelCount =
-        usefulCount >= 2 * threadCount ? 2 * threadCount : Math.min(usefulCount, threadCount);
+        usefulCount < threadCount
+            ? usefulCount
+            : Math.min(usefulCount / threadCount, MAX_WAVE_COUNT) * threadCount;
     long retryCount = edgeCount / MAX_EDGES_PER_TASK;
     return Math.clamp(Math.max(parallelCount, retryCount), 1, MAX_TASK_COUNT);
   }

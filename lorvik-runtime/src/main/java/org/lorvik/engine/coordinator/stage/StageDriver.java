@@ -441,6 +441,7 @@ public final class StageDriver {
       return;
     }
     RunTask template = createTaskTemplate(workers);
+    waitingTasks.assignOwners(workers);
     for (boolean requiresAffinity : List.of(true, false)) {
       for (WorkerInfo worker : listFreeThreads(workers)) {
         waitingTasks

@@ -1,5 +1,6 @@
 package org.lorvik.engine.coordinator.stage;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.lorvik.engine.proto.HostList;
 import org.lorvik.engine.proto.Stage;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -18,12 +20,27 @@ final class TaskQueue {
   private List<Integer> affinityKeys = List.of();
   private List<HostList> inputHosts = List.of();
 
+  // By task of a stage that follows the placement: the incarnation of its future owner, or 0.
+  private long[] owners = new long[0];
+
   /** Replaces the waiting tasks by all tasks of {@code stage}. */
   void startStage(Stage stage) {
     affinityKeys = stage.getAffinityKeysList();
     inputHosts = stage.getInputHostsList();
+    owners = new long[stage.getFollowsPlacement() ? stage.getTaskCount() : 0];
     taskIndexes.clear();
     IntStream.range(0, stage.getTaskCount()).forEach(taskIndexes::add);
+  }
+
+  /** Divides the stage's tasks among {@code workers} by their threads, as a first placement does. */
+  void assignOwners(List<WorkerInfo> workers) {
+    if (owners.length > 0 && owners[0] == 0) {
+      long[] threads =
+          workers.stream()
+              .flatMapToLong(worker -> LongStream.generate(worker::getIncarnation).limit(worker.getThreadCount()))
+              .toArray();
+      Arrays.setAll(owners, task -> threads[(int) ((2L * task + 1) * threads.length / (2L * owners.length))]);
+    }
   }
 
   boolean isEmpty() {
@@ -49,24 +66,55 @@ final class TaskQueue {
     }
   }
 
-  /** Removes the first task, or with {@code requiresAffinity} the first that prefers the worker. */
+  /**
+   * Removes the first task that prefers the worker. Without {@code requiresAffinity}, it removes
+   * the last task of the worker that most tasks prefer instead, which is probably the slowest.
+   */
   Optional<Integer> takeTask(WorkerInfo worker, boolean requiresAffinity) {
     Optional<Integer> taskIndex =
-        taskIndexes.stream()
-            .filter(index -> !requiresAffinity || prefersWorker(index, worker))
-            .findFirst();
+        requiresAffinity
+            ? taskIndexes.stream().filter(index -> prefersWorker(index, worker)).findFirst()
+            : selectStolenTask();
     taskIndex.ifPresent(taskIndexes::remove);
     return taskIndex;
+  }
+
+  /** Tasks that prefer no incarnation go first, and in their order. */
+  private Optional<Integer> selectStolenTask() {
+    Map<Long, Integer> taskCounts = new HashMap<>();
+    Optional<Integer> selected = Optional.empty();
+    int maxTaskCount = 0;
+    for (int taskIndex : taskIndexes) {
+      long incarnation = getPreferredIncarnation(taskIndex);
+      if (incarnation == 0) {
+        return Optional.of(taskIndex);
+      }
+      int taskCount = taskCounts.merge(incarnation, 1, Integer::sum);
+      if (taskCount > maxTaskCount) {
+        maxTaskCount = taskCount;
+        selected = Optional.of(taskIndex);
+      }
+    }
+    return selected;
   }
 
   private boolean prefersWorker(int taskIndex, WorkerInfo worker) {
     if (taskIndex >= 0 && taskIndex < inputHosts.size()) {
       return inputHosts.get(taskIndex).getHostsList().contains(worker.getHost());
     }
-    return hasKey(taskIndex)
-        && incarnationsByKey.getOrDefault(
-                Math.max(affinityKeys.get(taskIndex), ~affinityKeys.get(taskIndex)), 0L)
-            == worker.getIncarnation();
+    return getPreferredIncarnation(taskIndex) == worker.getIncarnation();
+  }
+
+  /** Returns 0 if the task prefers none. */
+  private long getPreferredIncarnation(int taskIndex) {
+    if (taskIndex >= 0 && taskIndex < owners.length) {
+      return owners[taskIndex];
+    }
+    if (!hasKey(taskIndex)) {
+      return 0;
+    }
+    int key = affinityKeys.get(taskIndex);
+    return incarnationsByKey.getOrDefault(Math.max(key, ~key), 0L);
   }
 
   private boolean hasKey(int taskIndex) {

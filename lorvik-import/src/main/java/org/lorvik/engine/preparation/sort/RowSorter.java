@@ -1,0 +1,150 @@
+package org.lorvik.engine.preparation.sort;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.lorvik.engine.graph.SectionBuilder;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.proto.SortedRun;
+
+/**
+ * Writes runs of records that arrive in rows with near values, such as a page's links. It encodes
+ * each row when it arrives, sorts one entry per row, and copies the encoded rows to the run.
+ */
+final class RowSorter implements RunSorter {
+  private static final int PREFETCH_COUNT = 32;
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_BATCH_BYTES =
+      RowDeltas.getMaxRowBytes(RecordBatch.CAPACITY) + RecordBatch.CAPACITY * Long.BYTES;
+
+  // An entry's value has the row's offset, the size of its differences, its count and this flag.
+  private static final int OFFSET_SHIFT = 32;
+  private static final int SIZE_SHIFT = 16;
+  private static final int COUNT_MASK = 0x1ff;
+  private static final int WEIGHTED_FLAG = 0x200;
+
+  private final SortContext task;
+  private final long memoryBytes;
+  private final long maxRowBytes;
+  private final int frameCapacity;
+  private final RecordBuffer entries;
+  private final RowFrame frame = new RowFrame();
+  private final List<SortedRun> runs = new ArrayList<>();
+  private NativeBuffer rows;
+  private int usedBytes;
+
+  /** Keeps the compiler from removing the loads that prefetch the rows. */
+  long prefetchedBits;
+
+  RowSorter(SortContext task, long memoryBytes) {
+    this.task = task;
+    this.memoryBytes = memoryBytes;
+    // The old and the new buffer exist together while the rows grow.
+    maxRowBytes = Math.min(memoryBytes / 2, 1 << 30);
+    frameCapacity = RunWriter.getFrameCapacity(memoryBytes);
+    entries = new RecordBuffer(task.getBufferManager(), false, memoryBytes / 4);
+    rows = task.getBufferManager().allocateBuffer(0);
+  }
+
+  /** Returns whether records that start with {@code batch} are likely to have such rows. */
+  static boolean isSuitable(SortContext task, RecordBatch batch) {
+    try (SectionBuilder scratch = new SectionBuilder(task.getBufferManager())) {
+      int count = Math.min(batch.count, PackedColumn.MAX_VALUE_COUNT);
+      return GroupedRecords.isSuitable(batch)
+          && new RowDeltas().tryEncodeValues(batch.keys, batch.values, 0, count, scratch);
+    }
+  }
+
+  @Override
+  public void addBatch(RecordBatch batch) throws IOException {
+    if (usedBytes >= maxRowBytes) {
+      writeRun();
+    }
+    long requiredBytes = (long) usedBytes + MAX_BATCH_BYTES;
+    if (requiredBytes > rows.getSize()) {
+      long size = requiredBytes < maxRowBytes / 8 ? 4 * requiredBytes : maxRowBytes + MAX_BATCH_BYTES;
+      rows = SortBuffer.growBuffer(rows, usedBytes, size);
+    }
+    boolean isWeighted = batch.isWeighted();
+    for (int start = 0, end; start < batch.count; start = end) {
+      if (entries.getCount() == entries.getMaxCount()) {
+        writeRun();
+      }
+      end = batch.findKeyEnd(start, Math.min(batch.count, start + frameCapacity));
+      addRow(batch, start, end, isWeighted);
+    }
+  }
+
+  @Override
+  public List<SortedRun> finishRuns() throws IOException {
+    writeRun();
+    return runs;
+  }
+
+  @Override
+  public void close() {
+    entries.close();
+    rows.close();
+  }
+
+  private void addRow(RecordBatch batch, int start, int end, boolean isWeighted) {
+    int count = end - start;
+    long address = rows.getAddress() + usedBytes;
+    int size = RowDeltas.encodeRow(batch.keys[start], batch.values, start, end, address);
+    entries.addRecord(
+        batch.keys[start],
+        (long) usedBytes << OFFSET_SHIFT | (long) size << SIZE_SHIFT | (isWeighted ? WEIGHTED_FLAG : 0) | count,
+        RecordSink.UNIT_WEIGHT);
+    usedBytes += count + size;
+    if (isWeighted) {
+      WordSort.storeWords(batch.weights, start, address + count + size, 0, count);
+      usedBytes += count * Long.BYTES;
+    }
+  }
+
+  private void writeRun() throws IOException {
+    if (entries.getCount() == 0) {
+      return;
+    }
+    task.checkCancellation();
+    entries.sortRecords(false);
+    try (RunWriter writer = new RunWriter(task, memoryBytes)) {
+      for (int first = 0; first < entries.getCount(); first += PREFETCH_COUNT) {
+        writeRecords(first, Math.min(entries.getCount(), first + PREFETCH_COUNT), writer);
+      }
+      frame.flushRows(writer);
+      runs.add(writer.commitRun());
+    }
+    entries.clearRecords();
+    usedBytes = 0;
+  }
+
+  private void writeRecords(int firstEntry, int endEntry, RunWriter writer) throws IOException {
+    prefetchRows(firstEntry, endEntry);
+    for (int index = firstEntry; index < endEntry; index++) {
+      long key = entries.getKey(index);
+      long entry = entries.getValue(index);
+      int count = (int) entry & COUNT_MASK;
+      if (!frame.canAddRow(key, count, frameCapacity)) {
+        frame.flushRows(writer);
+      }
+      frame.addRow(
+          key, rows.getAddress() + (entry >>> OFFSET_SHIFT), count, (int) entry >>> SIZE_SHIFT, (entry & WEIGHTED_FLAG) != 0);
+    }
+  }
+
+  /** Loads the start of each row, so that their cache misses overlap. */
+  private void prefetchRows(int firstEntry, int endEntry) {
+    long address = rows.getAddress();
+    long bits = 0;
+    for (int index = firstEntry; index < endEntry; index++) {
+      int offset = (int) (entries.getValue(index) >>> OFFSET_SHIFT);
+      bits |=
+          NativeMemory.getByte(address, offset)
+              | NativeMemory.getByte(address, Math.min(offset + CACHE_LINE_BYTES, usedBytes))
+              | NativeMemory.getByte(address, Math.min(offset + 2 * CACHE_LINE_BYTES, usedBytes));
+    }
+    prefetchedBits = bits;
+  }
+}
