@@ -84,7 +84,8 @@ public interface Schema {
 
   /**
    * Declares that the program reads no edge's target or weight, and sends along no single edge. A
-   * job that imports its input then stores only what its channels need, and such a call may fail it.
+   * job that imports its input then stores only what its channels need, and such a call may fail
+   * it.
    */
   void omitEdgeLists();
 

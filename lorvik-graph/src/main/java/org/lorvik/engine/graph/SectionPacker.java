@@ -89,7 +89,8 @@ public final class SectionPacker implements AutoCloseable {
     ArrayType array = new ArrayType(count, bitCount, 1);
     ArrayType trial = new ArrayType(TRIAL_FIELD_COUNT, bitCount, 1);
     boolean isEncoded =
-        bitCount > 0 && bitCount <= Integer.SIZE
+        bitCount > 0
+            && bitCount <= Integer.SIZE
             && count >= MIN_ENCODED_FIELD_COUNT
             && packArray(trial, unpacked.reserveBytes(0) - array.getSize()) - packed.reserveBytes(0)
                 < trial.getSize() / 4 * 3;

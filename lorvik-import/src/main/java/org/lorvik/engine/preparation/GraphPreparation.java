@@ -185,7 +185,7 @@ public final class GraphPreparation implements StageRunner {
             .setTaskCount(state.getTaskBoundsCount() - 1)
             .setReadsTemporaryFiles(state.getRunDirectoriesCount() > 0)
             .addAllAffinityKeys(listAffinityKeys(state))
-.setFollowsPlacement(followsPlacement(state))
+            .setFollowsPlacement(followsPlacement(state))
             .addAllInputHosts(InputHosts.listHosts(createPlanner(context, state)));
     if (state.getSerializedSize() > MAX_INLINE_STATE_BYTES) {
       // A restart needs the state after the temporary directory is deleted.

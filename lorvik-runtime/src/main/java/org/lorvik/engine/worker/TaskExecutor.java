@@ -30,6 +30,7 @@ final class TaskExecutor {
   private final JobChannel channel;
   private final WorkerResources resources;
   private final TaskSlots slots;
+  private final StageFileCache stageFiles;
   private final WrittenSections writtenSections;
 
   // The running attempts that are not cancelled. Their threads poll this set.
@@ -41,12 +42,15 @@ final class TaskExecutor {
   private volatile boolean hasStartedTask;
 
   /** {@code otherSections} reads the sections that no task of this worker has written. */
-  TaskExecutor(JobChannel channel, WorkerResources resources, TaskSlots slots, SectionSource otherSections) {
+  TaskExecutor(
+      JobChannel channel, WorkerResources resources, TaskSlots slots, SectionSource otherSections) {
     this.slots = slots;
     this.channel = channel;
     this.resources = resources;
+    stageFiles = new StageFileCache(resources.storage());
     writtenSections =
-        new WrittenSections(resources.shuffleDisk(), getJobDirectory() + SECTIONS_DIRECTORY, otherSections);
+        new WrittenSections(
+            resources.shuffleDisk(), getJobDirectory() + SECTIONS_DIRECTORY, otherSections);
   }
 
   SectionSource getSectionSource() {
@@ -60,6 +64,7 @@ final class TaskExecutor {
     } else if (message.hasCancelAttempt()) {
       attemptNames.remove(message.getCancelAttempt());
     } else if (message.hasConfigure()) {
+      stageFiles.clearFiles();
       deleteFilesBefore(Integer.MAX_VALUE);
     } else if (message.getRunSuperstep().getSuperstep() > 0 && writtenSections.forgetCopies()) {
       startDeletion(getJobDirectory() + SECTIONS_DIRECTORY);
@@ -87,7 +92,10 @@ final class TaskExecutor {
 
   private void startDeletion(String path) {
     channel.submitWork(
-        Scheduler.ExecutorKind.CONCURRENT, () -> deleteDirectory(path), _ -> {}, JobChannel::rethrowFailure);
+        Scheduler.ExecutorKind.CONCURRENT,
+        () -> deleteDirectory(path),
+        _ -> {},
+        JobChannel::rethrowFailure);
   }
 
   private boolean deleteDirectory(String path) {
@@ -145,6 +153,9 @@ final class TaskExecutor {
 
   private void sendResult(RunTask task, TaskResult.Builder result) {
     attemptNames.remove(task.getAttemptName());
+    if (result.hasFailure()) {
+      stageFiles.clearFiles();
+    }
     channel.sendMessage(
         WorkerMessage.newBuilder().setTaskResult(result.setAttemptName(task.getAttemptName())));
     slots.releaseSlot();
@@ -155,7 +166,13 @@ final class TaskExecutor {
         () -> channel.isClosed() || !attemptNames.contains(task.getAttemptName());
     TaskStorage storage =
         new TaskStorage(
-            resources.storage(), resources.shuffleDisk(), writtenSections, getJobDirectory(), task, isCancelled);
+            resources.storage(),
+            resources.shuffleDisk(),
+            writtenSections,
+            stageFiles,
+            getJobDirectory(),
+            task,
+            isCancelled);
     TaskContext context =
         new TaskContext(
             storage,

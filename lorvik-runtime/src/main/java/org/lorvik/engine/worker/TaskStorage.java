@@ -39,6 +39,7 @@ final class TaskStorage implements Storage, RunDirectories {
   private final Storage storage;
   private final ShuffleDisk disk;
   private final WrittenSections writtenSections;
+  private final StageFileCache stageFiles;
   private final String ownRoot;
   private final RunTask task;
   private final boolean isRepeated;
@@ -51,12 +52,14 @@ final class TaskStorage implements Storage, RunDirectories {
       Storage storage,
       ShuffleDisk disk,
       WrittenSections writtenSections,
+      StageFileCache stageFiles,
       String jobDirectory,
       RunTask task,
       BooleanSupplier isCancelled) {
     this.storage = storage;
     this.disk = disk;
-this.writtenSections = writtenSections;
+    this.stageFiles = stageFiles;
+    this.writtenSections = writtenSections;
     this.ownRoot = PREFIX + disk.getAddress() + "/" + jobDirectory;
     this.task = task;
     this.isRepeated = !task.getRepeatedAttemptName().isEmpty();
@@ -104,6 +107,11 @@ this.writtenSections = writtenSections;
   @Override
   public StorageOutput addLocalCopy(String location, StorageOutput output) {
     return task.getSpec().hasRun() ? writtenSections.addCopy(location, output) : output;
+  }
+
+  @Override
+  public byte[] readFile(String location) throws IOException {
+    return stageFiles.readFile(task, location);
   }
 
   @Override

@@ -25,14 +25,18 @@ final class WrittenSections implements SectionSource {
   private final SectionSource fallback;
   private final Map<Key, Integer> checksums = new ConcurrentHashMap<>();
 
-  /** Keeps the copies in {@code directory} of {@code disk}. {@code fallback} reads other sections. */
+  /**
+   * Keeps the copies in {@code directory} of {@code disk}. {@code fallback} reads other sections.
+   */
   WrittenSections(ShuffleDisk disk, String directory, SectionSource fallback) {
     this.disk = disk;
     this.directory = directory;
     this.fallback = fallback;
   }
 
-  /** Returns an output that also copies what is written to {@code output}, if the disk has space. */
+  /**
+   * Returns an output that also copies what is written to {@code output}, if the disk has space.
+   */
   StorageOutput addCopy(String location, StorageOutput output) {
     try {
       return disk.shouldKeepFile(location)
@@ -61,7 +65,8 @@ final class WrittenSections implements SectionSource {
   }
 
   @Override
-  public void readRange(String location, long offset, MemorySegment destination) throws IOException {
+  public void readRange(String location, long offset, MemorySegment destination)
+      throws IOException {
     if (!tryReadCopy(location, offset, destination)) {
       fallback.readRange(location, offset, destination);
     }

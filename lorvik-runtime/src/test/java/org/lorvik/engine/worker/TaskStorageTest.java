@@ -38,6 +38,13 @@ class TaskStorageTest {
                 (_, _, _) -> "host:1");
     RunTask task =
         RunTask.newBuilder().setStage(Stage.newBuilder().setRestartCount(restartCount)).build();
-    return new TaskStorage(files, disk, new WrittenSections(disk, "job/sections", files::readImmutableRange), "job", task, () -> false);
+    return new TaskStorage(
+        files,
+        disk,
+        new WrittenSections(disk, "job/sections", files::readImmutableRange),
+        new StageFileCache(files),
+        "job",
+        task,
+        () -> false);
   }
 }

@@ -84,8 +84,7 @@ public final class AdjacencyStage implements PreparationStage {
         Manifests.publishManifest(
             planner.createPlanner(state.build()), columns.getOrDefault(false, List.of()));
     return hasExports(planner.getState()) && next instanceof NextStep.PlanLayouts(var graph)
-        ? FusedExports.planRows(
-            planner, graph, columns.getOrDefault(true, List.of()), results)
+        ? FusedExports.planRows(planner, graph, columns.getOrDefault(true, List.of()), results)
         : next;
   }
 

@@ -72,8 +72,8 @@ public final class AdjacencyWriter implements AutoCloseable {
       first = next;
     }
     if (targetBitCount > 0) {
-appendColumn(edges.values, start, end, targets.getUnpackedSection(), targetBitCount);
-}
+      appendColumn(edges.values, start, end, targets.getUnpackedSection(), targetBitCount);
+    }
     if (weighted) {
       appendColumn(edges.weights, start, end, weights, Long.SIZE);
     }
@@ -104,7 +104,7 @@ appendColumn(edges.values, start, end, targets.getUnpackedSection(), targetBitCo
       int partition = endPartition - bufferedDegrees.size();
       Degrees degrees = bufferedDegrees.remove();
       try (SectionPacker section = degrees.section()) {
- writer.writePackedSection(section, SectionKind.DEGREES, partition, degrees.vertexCount());
+        writer.writePackedSection(section, SectionKind.DEGREES, partition, degrees.vertexCount());
       }
     }
     bufferedBytes = 0;

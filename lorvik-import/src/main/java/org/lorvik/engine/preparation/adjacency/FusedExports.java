@@ -70,7 +70,7 @@ public final class FusedExports {
     return new NextStep.RunStage(
         planner
             .createNextState(PreparationPhase.BUILD_ROWS, results.getEdgeRunsList())
-.addAllRetainedEdgeRuns(results.getRetainedEdgeRunsList())
+            .addAllRetainedEdgeRuns(results.getRetainedEdgeRunsList())
             .setGraph(graph)
             .setManifest(manifest)
             .setDestination(previous.getDestination().toBuilder().setName(name)));

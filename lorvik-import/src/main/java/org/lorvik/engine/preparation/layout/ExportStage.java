@@ -35,8 +35,9 @@ public final class ExportStage implements PreparationStage {
   @Override
   public NextStep finishStage(PreparationTask planner, PreparationResult results) {
     PreparationState.Builder state =
-        planner.createNextState(PreparationPhase.BUILD_ROWS, results.getEdgeRunsList())
-.addAllRetainedEdgeRuns(results.getRetainedEdgeRunsList());
+        planner
+            .createNextState(PreparationPhase.BUILD_ROWS, results.getEdgeRunsList())
+            .addAllRetainedEdgeRuns(results.getRetainedEdgeRunsList());
     Manifests.addColumns(state.getManifestBuilder(), results.getColumnsList());
     return new NextStep.RunStage(state);
   }

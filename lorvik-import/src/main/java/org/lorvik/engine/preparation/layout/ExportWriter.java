@@ -41,8 +41,8 @@ public final class ExportWriter implements AutoCloseable {
     PreparationState state = task.getState();
     LayoutKey key = state.getLayoutKey();
     this.task = task;
-Arrays.fill(localEdges.weights, RecordSink.UNIT_WEIGHT);
-this.firstIndexes = firstIndexes;
+    Arrays.fill(localEdges.weights, RecordSink.UNIT_WEIGHT);
+    this.firstIndexes = firstIndexes;
     nextSlot = getProvisionalFirstSlot(state, firstIndexes, task.getTaskIndex());
     remoteEdges = new EntryList(task.getBufferManager(), key.getWeighted());
     builder =
@@ -146,7 +146,10 @@ this.firstIndexes = firstIndexes;
     for (int position = 0; position < remoteCount; position++) {
       int index = remoteIndexes[position];
       columns.setEntry(
-          position, (int) (edges.keys[index] - firstIndex), edges.values[index], edges.weights[index]);
+          position,
+          (int) (edges.keys[index] - firstIndex),
+          edges.values[index],
+          edges.weights[index]);
     }
   }
 

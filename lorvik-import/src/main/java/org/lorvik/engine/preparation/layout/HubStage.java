@@ -40,7 +40,7 @@ public final class HubStage implements PreparationStage {
     EdgeDirection direction = PartitionEdges.getDirection(task.getState().getLayoutKey());
     PreparationResult.Builder result = PreparationResult.newBuilder();
     try (EntryList entries = new EntryList(task.getBufferManager(), false);
-EntryList remoteEdges = new EntryList(task.getBufferManager(), false)) {
+        EntryList remoteEdges = new EntryList(task.getBufferManager(), false)) {
       task.forEachItem(
           partition -> {
             if (partition % getPartitionStride(graph) == 0) {
@@ -48,7 +48,8 @@ EntryList remoteEdges = new EntryList(task.getBufferManager(), false)) {
                 edges.listEdges(entries);
               }
               long[] firstIndexes = graph.getFirstVertexIndexes();
-              entries.moveOutsideEntries(firstIndexes[partition], firstIndexes[partition + 1], remoteEdges);
+              entries.moveOutsideEntries(
+                  firstIndexes[partition], firstIndexes[partition + 1], remoteEdges);
               addSamples(graph, partition, remoteEdges, result);
             }
           });

@@ -22,7 +22,8 @@ public final class RowStage implements PreparationStage {
   public PreparationResult runTask(PreparationTask task) throws IOException {
     long[] firstIndexes = task.getFirstVertexIndexes();
     try (ShuffleReader references = task.openRuns(task.getState().getEdgeRunsList(), firstIndexes);
-        ShuffleReader edges = task.openRuns(task.getState().getRetainedEdgeRunsList(), firstIndexes);
+        ShuffleReader edges =
+            task.openRuns(task.getState().getRetainedEdgeRunsList(), firstIndexes);
         SectionWriter writer = new SectionWriter(task, "rows");
         // A load reads all ghosts before any rows.
         SectionWriter ghostWriter = new SectionWriter(task, "imports");
@@ -54,7 +55,10 @@ public final class RowStage implements PreparationStage {
     private final SectionPacker rows;
 
     RowBuilder(
-        PreparationTask task, long[] firstIndexes, SectionWriter writer, SectionWriter ghostWriter) {
+        PreparationTask task,
+        long[] firstIndexes,
+        SectionWriter writer,
+        SectionWriter ghostWriter) {
       outEdges = new EntryList(task.getBufferManager(), false);
       ghosts = new SectionBuilder(task.getBufferManager());
       rows = new SectionPacker(task.getBufferManager());
@@ -65,23 +69,24 @@ public final class RowStage implements PreparationStage {
       provisionalFirstSlots = new long[state.getTaskBoundsCount()];
       Arrays.setAll(
           provisionalFirstSlots,
-          index ->
-              ExportWriter.getProvisionalFirstSlot(state, firstIndexes, index));
+          index -> ExportWriter.getProvisionalFirstSlot(state, firstIndexes, index));
       long[] slotsByPartition =
           task.getUnfinishedTable().getFirstElementIndexes(SectionKind.EXPORTS);
       firstSlots =
           state.getTaskBoundsList().stream().mapToLong(item -> slotsByPartition[item]).toArray();
       this.firstIndexes = firstIndexes;
-entries = new EntryList(task.getBufferManager(), key.getWeighted());
+      entries = new EntryList(task.getBufferManager(), key.getWeighted());
       sorter = new EntrySorter(task.getBufferManager(), key.getWeighted());
     }
 
-    void writePartition(int partition, ShuffleReader edges, ShuffleReader references) throws IOException {
+    void writePartition(int partition, ShuffleReader edges, ShuffleReader references)
+        throws IOException {
       long firstIndex = firstIndexes[partition];
       int vertexCount = (int) (firstIndexes[partition + 1] - firstIndex);
       entries.setCount(0);
       if (PartitionEdges.isMirrored(key)) {
-        edges.readBatches(partition, batch -> entries.addRecords(batch.keys, firstIndex, batch.values, 0, batch));
+        edges.readBatches(
+            partition, batch -> entries.addRecords(batch.keys, firstIndex, batch.values, 0, batch));
         entries.moveOutsideEntries(firstIndex, firstIndex + vertexCount, outEdges);
         transposeEntries(firstIndex, 0);
         transposeEntries(1, entries.getCount());
@@ -89,10 +94,13 @@ entries = new EntryList(task.getBufferManager(), key.getWeighted());
         sorter.sortEntries(outEdges, 0);
       } else {
         edges.readBatches(
-            partition, batch -> entries.addRecords(batch.values, firstIndex, batch.keys, firstIndex - 1, batch));
+            partition,
+            batch ->
+                entries.addRecords(batch.values, firstIndex, batch.keys, firstIndex - 1, batch));
       }
       int localCount = entries.getCount();
-      references.readBatches(partition, batch -> entries.addRecords(batch.keys, firstIndex, batch.values, 0, batch));
+      references.readBatches(
+          partition, batch -> entries.addRecords(batch.keys, firstIndex, batch.values, 0, batch));
       // The runs are in slot order, unless a stage has merged them.
       if (!isAscending(localCount)) {
         sorter.sortEntries(entries, localCount);

@@ -32,8 +32,8 @@ public final class EdgeShuffle implements BatchSink, AutoCloseable {
   public void addBatch(RecordBatch batch) throws IOException {
     sampler.addEdges(batch);
     if (edges == null) {
-edges = RunSorter.create(task, reversedEdges == null ? 10 : 4, batch);
-}
+      edges = RunSorter.create(task, reversedEdges == null ? 10 : 4, batch);
+    }
     edges.addBatch(batch);
     if (reversedEdges != null) {
       batch.swapKeysAndValues();
@@ -44,8 +44,9 @@ edges = RunSorter.create(task, reversedEdges == null ? 10 : 4, batch);
   }
 
   public void finishRuns(PreparationResult.Builder result) throws IOException {
-if (edges != null) {
-    result.addAllEdgeRuns(edges.finishRuns());}
+    if (edges != null) {
+      result.addAllEdgeRuns(edges.finishRuns());
+    }
     if (reversedEdges != null) {
       result.addAllEdgeRuns(reversedEdges.finishRuns());
     }
@@ -53,8 +54,9 @@ if (edges != null) {
 
   @Override
   public void close() {
-if (edges != null) {
-    edges.close();}
+    if (edges != null) {
+      edges.close();
+    }
     if (reversedEdges != null) {
       reversedEdges.close();
     }

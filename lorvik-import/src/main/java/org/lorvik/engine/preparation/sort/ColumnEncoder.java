@@ -94,7 +94,7 @@ final class ColumnEncoder {
       remainingSkipCount = SKIPPED_FRAME_COUNT;
       subtractMin(column, start, count, min);
     }
-appendHeader(min, shift, bitCount, section);
+    appendHeader(min, shift, bitCount, section);
     for (int index = 0; shift > 0 && index < count; index++) {
       residuals[index] >>>= shift;
     }
@@ -126,8 +126,8 @@ appendHeader(min, shift, bitCount, section);
     }
     int exceptionCount = lowWidth < maxWidth ? extractExceptions(count, lowWidth) : 0;
     int highWidth = roundWidth(Math.max(0, maxWidth - lowWidth));
-appendHeader(firstValue, format, lowWidth, section);
-appendHeader(step, exceptionCount, highWidth, section);
+    appendHeader(firstValue, format, lowWidth, section);
+    appendHeader(step, exceptionCount, highWidth, section);
     appendFields(residuals, count, lowWidth, section);
     appendFields(exceptionPositions, exceptionCount, Byte.SIZE, section);
     appendFields(exceptionBits, exceptionCount, highWidth, section);

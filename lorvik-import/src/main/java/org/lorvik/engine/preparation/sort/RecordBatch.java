@@ -92,7 +92,11 @@ public final class RecordBatch {
     int index = start + 1;
     // One branch tests four keys.
     while (index + 4 <= end
-        && ((keys[index] ^ key) | (keys[index + 1] ^ key) | (keys[index + 2] ^ key) | (keys[index + 3] ^ key)) == 0) {
+        && ((keys[index] ^ key)
+                | (keys[index + 1] ^ key)
+                | (keys[index + 2] ^ key)
+                | (keys[index + 3] ^ key))
+            == 0) {
       index += 4;
     }
     while (index < end && keys[index] == key) {

@@ -24,7 +24,9 @@ final class RowDeltas {
 
   /** By byte count. */
   private static final long[] BYTE_MASKS =
-      IntStream.range(0, 16).mapToLong(count -> count >= 8 ? -1 : (1L << Byte.SIZE * count) - 1).toArray();
+      IntStream.range(0, 16)
+          .mapToLong(count -> count >= 8 ? -1 : (1L << Byte.SIZE * count) - 1)
+          .toArray();
 
   private final byte[] lengths = new byte[PackedColumn.MAX_VALUE_COUNT + Long.BYTES];
   private final byte[] differences = new byte[(PackedColumn.MAX_VALUE_COUNT + 1) * Long.BYTES];
@@ -63,7 +65,8 @@ final class RowDeltas {
         BitPacking.countBits(
             RecordBatch.findMax(values, start, end, Long.MIN_VALUE)
                 - RecordBatch.findMin(values, start, end, Long.MAX_VALUE));
-    return (getLengthBytes(end - start) + size) * Byte.SIZE <= (end - start) * plainBitCount / 8 * 7;
+    return (getLengthBytes(end - start) + size) * Byte.SIZE
+        <= (end - start) * plainBitCount / 8 * 7;
   }
 
   /** Adds a result of {@link #encodeRow}. Its key must differ from the previous row's. */
@@ -99,7 +102,12 @@ final class RowDeltas {
       NativeMemory.setInt(address, word, (int) Long.compress(bytes, 0x0f0f0f0f0f0f0f0fL));
     }
     MemorySegment.copy(
-        differences, 0, NativeMemory.getSegment(address + lengthBytes, size), ValueLayout.JAVA_BYTE, 0, size);
+        differences,
+        0,
+        NativeMemory.getSegment(address + lengthBytes, size),
+        ValueLayout.JAVA_BYTE,
+        0,
+        size);
     section.appendReservedBytes(address + lengthBytes + size);
     valueCount = 0;
     size = 0;

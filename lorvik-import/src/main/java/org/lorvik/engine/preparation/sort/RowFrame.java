@@ -38,7 +38,7 @@ final class RowFrame {
     }
     recordCount += count;
     keys[rowCount] = key;
-    lastIndexes[rowCount++] = recordCount - 1;
+    lastIndexes[rowCount++] = recordCount - 1L;
   }
 
   /** Writes the frame, unless it is empty, and removes its rows. */

@@ -63,7 +63,8 @@ final class RowSorter implements RunSorter {
     }
     long requiredBytes = (long) usedBytes + MAX_BATCH_BYTES;
     if (requiredBytes > rows.getSize()) {
-      long size = requiredBytes < maxRowBytes / 8 ? 4 * requiredBytes : maxRowBytes + MAX_BATCH_BYTES;
+      long size =
+          requiredBytes < maxRowBytes / 8 ? 4 * requiredBytes : maxRowBytes + MAX_BATCH_BYTES;
       rows = SortBuffer.growBuffer(rows, usedBytes, size);
     }
     boolean isWeighted = batch.isWeighted();
@@ -94,7 +95,10 @@ final class RowSorter implements RunSorter {
     int size = RowDeltas.encodeRow(batch.keys[start], batch.values, start, end, address);
     entries.addRecord(
         batch.keys[start],
-        (long) usedBytes << OFFSET_SHIFT | (long) size << SIZE_SHIFT | (isWeighted ? WEIGHTED_FLAG : 0) | count,
+        (long) usedBytes << OFFSET_SHIFT
+            | (long) size << SIZE_SHIFT
+            | (isWeighted ? WEIGHTED_FLAG : 0)
+            | count,
         RecordSink.UNIT_WEIGHT);
     usedBytes += count + size;
     if (isWeighted) {
@@ -130,7 +134,11 @@ final class RowSorter implements RunSorter {
         frame.flushRows(writer);
       }
       frame.addRow(
-          key, rows.getAddress() + (entry >>> OFFSET_SHIFT), count, (int) entry >>> SIZE_SHIFT, (entry & WEIGHTED_FLAG) != 0);
+          key,
+          rows.getAddress() + (entry >>> OFFSET_SHIFT),
+          count,
+          (int) entry >>> SIZE_SHIFT,
+          (entry & WEIGHTED_FLAG) != 0);
     }
   }
 

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.List;
 import org.lorvik.engine.proto.SortedRun;
 
-/** Writes records as runs that are sorted by key, in bounded memory. Leaves its batches unchanged. */
+/**
+ * Writes records as runs that are sorted by key, in bounded memory. Leaves its batches unchanged.
+ */
 public interface RunSorter extends BatchSink, AutoCloseable {
   /**
    * Returns the sorter that suits records which start with {@code firstBatch}. It uses at most
@@ -12,7 +14,8 @@ public interface RunSorter extends BatchSink, AutoCloseable {
    */
   static RunSorter create(SortContext task, int memoryShare, RecordBatch firstBatch) {
     return RowSorter.isSuitable(task, firstBatch)
-        ? new RowSorter(task, Math.min(task.getMemoryBytes(memoryShare), RecordSorter.getUsefulBytes(task)))
+        ? new RowSorter(
+            task, Math.min(task.getMemoryBytes(memoryShare), RecordSorter.getUsefulBytes(task)))
         : RecordSorter.createForShuffle(task, memoryShare);
   }
 

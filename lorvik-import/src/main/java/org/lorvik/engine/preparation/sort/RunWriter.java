@@ -29,8 +29,8 @@ public final class RunWriter implements BatchSink, AutoCloseable {
   static final long INDEX_ENTRY_BYTES = 3 * Long.BYTES;
 
   private static final int MAX_BLOCK_BYTES = 16 << 10;
-  private static final int MAX_PAGE_COUNT = 12;
-  private static final int MIN_BLOCKS_PER_PAGE = 64;
+  private static final int MAX_PAGE_COUNT = 48;
+  private static final int MIN_BLOCKS_PER_PAGE = 128;
 
   private final StorageOutput output;
   private final SectionBuilder block;
@@ -59,13 +59,15 @@ public final class RunWriter implements BatchSink, AutoCloseable {
   }
 
   /** Starts a run that normally crosses no network, so that its values are only bit-packed. */
-  public static RunWriter createForLocalReader(SortContext task, long memoryBytes) throws IOException {
+  public static RunWriter createForLocalReader(SortContext task, long memoryBytes)
+      throws IOException {
     return new RunWriter(task, memoryBytes, /* isShuffled= */ false);
   }
 
   /** Returns the most records in a frame of a run for a sort buffer of {@code memoryBytes}. */
   static int getFrameCapacity(long memoryBytes) {
-    return Math.min(PackedColumn.MAX_VALUE_COUNT, RecordSorter.getBlockBytes(memoryBytes) / Long.BYTES);
+    return Math.min(
+        PackedColumn.MAX_VALUE_COUNT, RecordSorter.getBlockBytes(memoryBytes) / Long.BYTES);
   }
 
   /** Writes {@code records}, which are not empty. */

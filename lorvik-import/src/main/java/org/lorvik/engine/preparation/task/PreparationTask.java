@@ -209,7 +209,7 @@ public final class PreparationTask implements SortContext {
         .clearBitmapRuns()
         .clearEdgeRuns()
         .addAllEdgeRuns(runs)
-.clearRetainedEdgeRuns()
+        .clearRetainedEdgeRuns()
         .clearInputChunks()
         .clearClustering()
         .clearChunkDirectories()

@@ -27,7 +27,10 @@ public final class SectionWriter implements AutoCloseable {
     endPartition = task.getEndItem();
     fileName = createFileName(task, contentName, task.getTaskIndex());
     String location = task.getState().getDestination().getDataDirectory() + "/" + fileName;
-    output = task.getContext().runDirectories().addLocalCopy(location, task.getStorage().createFile(location, Durability.DURABLE));
+    output =
+        task.getContext()
+            .runDirectories()
+            .addLocalCopy(location, task.getStorage().createFile(location, Durability.DURABLE));
   }
 
   /** Returns a name for a data file that no other attempt of any job uses. */

@@ -57,8 +57,9 @@ class RecordSorterTest {
     public void checkCancellation() {}
   }
 
-  @Property(tries = 200, seed = "2")
-  void runsKeepGroupedAndPredictableRecords(@ForAll long seed) throws IOException {
+  @Property(tries = 400, seed = "2")
+  void runsKeepGroupedAndPredictableRecords(@ForAll long seed, @ForAll boolean encodesRows)
+      throws IOException {
     Random random = new Random(seed);
     int[] shifts = random.ints(3, 0, 64).toArray();
     int maxGroupSize = 1 << random.nextInt(10);
@@ -78,10 +79,15 @@ class RecordSorterTest {
     }
     List<Edge> actual = new ArrayList<>();
 
-    try (RecordSorter sorter = RecordSorter.createForShuffle(context, 16)) {
+    try (RunSorter sorter =
+        encodesRows
+            ? new RowSorter(context, context.getMemoryBytes(16))
+            : RecordSorter.createForShuffle(context, 16)) {
+      RecordBatch batch = new RecordBatch();
       for (Edge edge : expected) {
-        sorter.addRecord(edge.source(), edge.target(), edge.weightBits());
+        batch.addRecord(edge.source(), edge.target(), edge.weightBits(), sorter);
       }
+      batch.flushRecords(sorter);
       try (ShuffleReader reader =
           new ShuffleReader(context, sorter.finishRuns(), new long[] {Long.MIN_VALUE, 0}, 1, 2)) {
         reader.readRecords(1, (key, value, weight) -> actual.add(new Edge(key, value, weight)));

@@ -32,14 +32,19 @@ final class TaskQueue {
     IntStream.range(0, stage.getTaskCount()).forEach(taskIndexes::add);
   }
 
-  /** Divides the stage's tasks among {@code workers} by their threads, as a first placement does. */
+  /**
+   * Divides the stage's tasks among {@code workers} by their threads, as a first placement does.
+   */
   void assignOwners(List<WorkerInfo> workers) {
     if (owners.length > 0 && owners[0] == 0) {
       long[] threads =
           workers.stream()
-              .flatMapToLong(worker -> LongStream.generate(worker::getIncarnation).limit(worker.getThreadCount()))
+              .flatMapToLong(
+                  worker ->
+                      LongStream.generate(worker::getIncarnation).limit(worker.getThreadCount()))
               .toArray();
-      Arrays.setAll(owners, task -> threads[(int) ((2L * task + 1) * threads.length / (2L * owners.length))]);
+      Arrays.setAll(
+          owners, task -> threads[(int) ((2L * task + 1) * threads.length / (2L * owners.length))]);
     }
   }
 
