@@ -1,6 +1,7 @@
 package org.lorvik.formats.input.text;
 
 import java.io.IOException;
+import java.util.Arrays;
 
 /** Parses plain lines with integer ids into columns. */
 final class IntegerLineParser extends PlainLineParser {
@@ -8,9 +9,12 @@ final class IntegerLineParser extends PlainLineParser {
 
   private final TextEdgeSink sink;
   private final long[] sources = new long[BATCH_LENGTH];
-  private final long[] targets = new long[BATCH_LENGTH];
-  private final long[] weightBits = new long[BATCH_LENGTH];
   private final boolean checksRanges;
+
+  // The current batch, which NumberParser.scanRow extends.
+  final long[] targets = new long[BATCH_LENGTH];
+  final long[] weightBits = new long[BATCH_LENGTH];
+  int count;
 
   IntegerLineParser(TextLayout layout, NumberParser numbers, TextEdgeSink sink) {
     super(layout, numbers);
@@ -21,7 +25,7 @@ final class IntegerLineParser extends PlainLineParser {
   @Override
   int parseLines(byte[] bytes, int start, int limit) throws IOException {
     int position = start;
-    int count = 0;
+    count = 0;
     while (count < sources.length && position < limit) {
       int next = parseLine(bytes, position, limit, count);
       if (next < 0) {
@@ -29,6 +33,11 @@ final class IntegerLineParser extends PlainLineParser {
       }
       position = next;
       count++;
+      if (!checksRanges && layout.edgeTag == 0 && count < sources.length && position < limit) {
+        int first = count;
+        position = numbers.scanRow(bytes, position, limit, this);
+        Arrays.fill(sources, first, count, sources[first - 1]);
+      }
     }
     if (count > 0) {
       sink.addEdges(sources, targets, weightBits, count);

@@ -20,7 +20,7 @@ final class LineBuffer implements Closeable {
   private static final int BLOCK_BYTES = InputFile.BLOCK_BYTES;
   private static final int MAX_LINE_BYTES = 1 << 20;
   private static final int MAX_ADJACENCY_LINE_BYTES = 64 << 20;
-  private static final int PADDING = 32;
+  private static final int PADDING = 64;
 
   /** A zeroed sector of 512 bytes contains such a run at a multiple of its length in some block. */
   private static final byte[] ZERO_RUN = new byte[128];

@@ -24,6 +24,7 @@ final class NumberParser {
   private static final Pattern COMMA_NUMBER = Pattern.compile("[-+]?\\d*,\\d+([eE][-+]?\\d+)?");
   private static final Pattern GROUPED_NUMBER = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
 
+  private static final long UNIT_WEIGHT_BITS = Double.doubleToRawLongBits(1);
   private static final long WORD_SCALE = 100_000_000;
 
   /** With any 16 further digits, this number is below 2^64. */
@@ -124,12 +125,8 @@ final class NumberParser {
     if (!hasLongIds) {
       return scanPlainId(bytes, start);
     }
-    long first = ByteWords.getWord(bytes, start);
-    long middle = ByteWords.getWord(bytes, start + Long.BYTES);
-    long last = ByteWords.getWord(bytes, start + lastWordOffset);
-    if (((first ^ firstWord) | (middle ^ middleWord) | (last ^ lastWord)) == 0
-        && repeatedLength > 0) {
-      scannedId = repeatedId;
+    if (isSourceAt(bytes, start) && repeatedLength > 0) {
+scannedId = repeatedId;
       return start + repeatedLength;
     }
     int end = scanPlainId(bytes, start);
@@ -137,17 +134,86 @@ final class NumberParser {
       repeatedLength = end - start;
       repeatedId = scannedId;
       lastWordOffset = Math.max(0, repeatedLength + 1 - Long.BYTES);
-      firstWord = first;
-      middleWord = middle;
+      firstWord = ByteWords.getWord(bytes, start);
+      middleWord = ByteWords.getWord(bytes, start + Long.BYTES);
       lastWord = ByteWords.getWord(bytes, start + lastWordOffset);
     }
     return end;
   }
 
+  /**
+   * Parses the plain lines from {@code start} on that repeat the long id of {@link #scanRepeatedId}
+   * and its delimiter. Adds their targets and weights to {@code row}, and returns the next line's
+   * start.
+   *
+   * <p>A target that differs from the source only in its last eight digits has the same length, so
+   * the position of the next line does not depend on its conversion.
+   */
+  int scanRow(byte[] bytes, int start, int limit, IntegerLineParser row) {
+    int length = repeatedLength;
+    if (length < 2 * Long.BYTES || !isSourceAt(bytes, start)) {
+      return start;
+    }
+    long prefixWord = ByteWords.getWord(bytes, start + length - 2 * Long.BYTES);
+    long sign = bytes[start] == '-' ? -1 : 0;
+    long base = repeatedId - applySign(convertWord(bytes, start + length - Long.BYTES, 8), sign);
+    // Other last digits must not leave the range of the ids.
+    long rangeErrors = (base ^ (base + applySign(WORD_SCALE, sign))) >> 63;
+    long[] targets = row.targets;
+    long[] weightBits = row.weightBits;
+    boolean allowsOnlyIds = !row.requiresMoreFields;
+    int count = row.count;
+    int position = start;
+    do {
+      int target = position + length + 1;
+      int end = target + length;
+      long digits = ByteWords.getWord(bytes, end - Long.BYTES) ^ ZERO_DIGITS;
+      long differences =
+          (ByteWords.getWord(bytes, target) ^ firstWord)
+              | (ByteWords.getWord(bytes, end - 2 * Long.BYTES) ^ prefixWord)
+              | markNonDigits(digits);
+      if ((differences | rangeErrors) == 0) {
+        targets[count] = base + applySign(convertDigitBytes(digits), sign);
+      } else {
+        end = scanPlainId(bytes, target);
+        targets[count] = scannedId;
+      }
+      if (end >= 0 && bytes[end] == '\n' && allowsOnlyIds) {
+        weightBits[count++] = UNIT_WEIGHT_BITS;
+        position = end + 1;
+      } else {
+        int next = end < 0 ? -1 : row.scanLineEnd(bytes, end, limit);
+        if (next < 0) {
+          break;
+        }
+        weightBits[count++] = Double.doubleToRawLongBits(row.scannedWeight);
+        position = next;
+      }
+    } while (count < targets.length && position < limit && isSourceAt(bytes, position));
+    row.count = count;
+    return position;
+  }
+
+  private boolean isSourceAt(byte[] bytes, int start) {
+    return ((ByteWords.getWord(bytes, start) ^ firstWord)
+            | (ByteWords.getWord(bytes, start + Long.BYTES) ^ middleWord)
+            | (ByteWords.getWord(bytes, start + lastWordOffset) ^ lastWord))
+        == 0;
+  }
+
+  /** {@code sign} is -1 for a negative result, and otherwise 0. */
+  private static long applySign(long magnitude, long sign) {
+    return (magnitude ^ sign) - sign;
+  }
+
+  /** Returns the sign bit of each byte that is not from 0 to 9, and possibly of later bytes. */
+  private static long markNonDigits(long digits) {
+    return ((digits + 0x7676767676767676L) | digits) & 0x8080808080808080L;
+  }
+
   private static int countWordDigits(byte[] bytes, int start) {
     long word = ByteWords.getWord(bytes, start) ^ ZERO_DIGITS;
-    long nonDigits = ((word + 0x7676767676767676L) | word) & 0x8080808080808080L;
-    return Long.numberOfTrailingZeros(nonDigits) >>> 3;
+return Long.numberOfTrailingZeros(markNonDigits(word)) >>> 3;
   }
 
   private static long convertWord(byte[] bytes, int start, int count) {

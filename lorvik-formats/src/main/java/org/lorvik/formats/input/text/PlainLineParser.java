@@ -9,6 +9,7 @@ import java.io.IOException;
 abstract class PlainLineParser {
   final TextLayout layout;
   final NumberParser numbers;
+  final boolean requiresMoreFields;
 
   /** The weight of the line that {@link #scanLineEnd} accepted. */
   double scannedWeight;
@@ -16,7 +17,6 @@ abstract class PlainLineParser {
   private final byte delimiter;
   private final byte otherDelimiter;
   private final boolean allowsWeight;
-  private final boolean requiresMoreFields;
 
   PlainLineParser(TextLayout layout, NumberParser numbers) {
     this.layout = layout;

@@ -59,6 +59,31 @@ class PlainLineTest {
     assertThat(actual.lines()).isEqualTo(expected);
   }
 
+  @Property(tries = 60, seed = "3")
+  void targetsThatShareASourcesDigitsKeepTheirValues(@ForAll Random random) throws IOException {
+    long[] sources = {Long.MAX_VALUE, Long.MIN_VALUE + 1, 999_999_999_999_999_999L, -1L << 50};
+    List<String> lines = new ArrayList<>();
+    List<String> expected = new ArrayList<>();
+    for (int row = 0; row < 100; row++) {
+      long source =
+          random.nextBoolean() ? sources[random.nextInt(4)] : random.nextLong() >> random.nextInt(16);
+      for (int count = random.nextInt(20); count > 0; count--) {
+        long target =
+            switch (random.nextInt(8)) {
+              case 0 -> source / 10;
+              case 1 -> source * 10 + 1;
+              case 2 -> -source;
+              default -> source + (random.nextLong() >> random.nextInt(30, Long.SIZE));
+            };
+        expected.add(source + ">" + target);
+        lines.add(source + " " + target + (random.nextInt(9) == 0 ? "\r" : ""));
+      }
+    }
+
+    assertThat(TextFiles.readFiles(String.join("\n", lines), "", 1 + random.nextInt(99_999)).edges)
+        .isEqualTo(expected);
+  }
+
   @Property(tries = 40, seed = "2")
   void weightsEqualThoseOfTheJdk(@ForAll Random random, @ForAll boolean hasStringIds)
       throws IOException {
