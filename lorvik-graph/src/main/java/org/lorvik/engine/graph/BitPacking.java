@@ -23,7 +23,17 @@ public final class BitPacking {
     int pendingCount = (int) bitOffset & 7;
     long pending = NativeMemory.getByte(first, 0) & ((1L << pendingCount) - 1);
     long carryMask = bitCount == Long.SIZE ? 0 : -1;
-    for (int index = start; index < end; index++) {
+    int pairCount = countPairs(end - start, bitCount);
+    for (int pair = 0; pair < pairCount; pair++) {
+      pending |=
+          (values[start + 2 * pair] | values[start + 2 * pair + 1] << bitCount) << pendingCount;
+      pendingCount += 2 * bitCount;
+      NativeMemory.setLongAtOffset(first, position, pending);
+      position += pendingCount >>> 3;
+      pending >>>= pendingCount & ~7;
+      pendingCount &= 7;
+    }
+    for (int index = start + 2 * pairCount; index < end; index++) {
       pending |= values[index] << pendingCount;
       pendingCount += bitCount;
       NativeMemory.setLongAtOffset(first, position, pending);
@@ -39,7 +49,13 @@ public final class BitPacking {
     long first = address + (bitOffset >>> 3);
     long mask = getMask(bitCount);
     int offset = (int) bitOffset & 7;
-    for (int index = start; index < end; index++, offset += bitCount) {
+    int pairCount = countPairs(end - start, bitCount);
+    for (int pair = 0; pair < pairCount; pair++, offset += 2 * bitCount) {
+      long bits = NativeMemory.getLongAtOffset(first, offset >>> 3) >>> (offset & 7);
+      values[start + 2 * pair] = bits & mask;
+      values[start + 2 * pair + 1] = bits >>> bitCount & mask;
+    }
+    for (int index = start + 2 * pairCount; index < end; index++, offset += bitCount) {
       values[index] = NativeMemory.getLongAtOffset(first, offset >>> 3) >>> (offset & 7) & mask;
     }
   }
@@ -52,6 +68,11 @@ public final class BitPacking {
   /** Returns the width of an unsigned value. */
   public static int countBits(long value) {
     return Long.SIZE - Long.numberOfLeadingZeros(value);
+  }
+
+  /** Returns how many pairs of fields can each be accessed as one field. */
+  private static int countPairs(int count, int bitCount) {
+    return 2 * bitCount <= MAX_UNALIGNED_BITS ? count / 2 : 0;
   }
 
   private static long getBits(long address, long bitOffset) {

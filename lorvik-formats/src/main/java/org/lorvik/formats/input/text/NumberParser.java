@@ -126,7 +126,7 @@ final class NumberParser {
       return scanPlainId(bytes, start);
     }
     if (isSourceAt(bytes, start) && repeatedLength > 0) {
-scannedId = repeatedId;
+      scannedId = repeatedId;
       return start + repeatedLength;
     }
     int end = scanPlainId(bytes, start);
@@ -213,7 +213,7 @@ scannedId = repeatedId;
 
   private static int countWordDigits(byte[] bytes, int start) {
     long word = ByteWords.getWord(bytes, start) ^ ZERO_DIGITS;
-return Long.numberOfTrailingZeros(markNonDigits(word)) >>> 3;
+    return Long.numberOfTrailingZeros(markNonDigits(word)) >>> 3;
   }
 
   private static long convertWord(byte[] bytes, int start, int count) {

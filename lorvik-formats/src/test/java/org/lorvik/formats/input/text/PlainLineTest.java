@@ -66,7 +66,9 @@ class PlainLineTest {
     List<String> expected = new ArrayList<>();
     for (int row = 0; row < 100; row++) {
       long source =
-          random.nextBoolean() ? sources[random.nextInt(4)] : random.nextLong() >> random.nextInt(16);
+          random.nextBoolean()
+              ? sources[random.nextInt(4)]
+              : random.nextLong() >> random.nextInt(16);
       for (int count = random.nextInt(20); count > 0; count--) {
         long target =
             switch (random.nextInt(8)) {

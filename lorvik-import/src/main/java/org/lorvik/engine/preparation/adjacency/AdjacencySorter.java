@@ -1,23 +1,37 @@
 package org.lorvik.engine.preparation.adjacency;
 
 import java.io.IOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.preparation.layout.ExportWriter;
-import org.lorvik.engine.preparation.sort.RecordBatch;
+import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.RowBatch;
+import org.lorvik.engine.preparation.sort.RowSink;
 import org.lorvik.engine.preparation.task.EdgeFilter;
 import org.lorvik.engine.preparation.task.PreparationTask;
 import org.lorvik.engine.preparation.task.SectionWriter;
 import org.lorvik.engine.proto.PreparationState;
 
-/** Sorts records (source index, target index) one partition at a time, and writes the adjacency. */
-final class AdjacencySorter implements PartitionSplitter.Sink, AutoCloseable {
+/**
+ * Writes the adjacency, and any exports, from rows (source index, target indexes) in partition
+ * order. No batch has rows of two partitions.
+ */
+final class AdjacencySorter implements RowSink, AutoCloseable {
   private final long[] firstIndexes;
+  private final int endPartition;
   private final RecordSorter edges;
+  private final RowSink sortingSink;
   private final AdjacencyWriter adjacency;
   private final EdgeFilter filter;
   private final @Nullable ExportWriter exports;
+  private final @Nullable BatchSink exportSink;
+
+  /** The edges' order changes neither the degrees nor a layout without weights. */
+  private final boolean sortsEdges;
+
+  private int partition;
 
   AdjacencySorter(
       PreparationTask task,
@@ -31,12 +45,10 @@ final class AdjacencySorter implements PartitionSplitter.Sink, AutoCloseable {
     this.firstIndexes = firstIndexes;
     PreparationState state = task.getState();
     boolean omitsEdgeLists = state.getManifest().getProperties().getOmitsEdgeLists();
-    int memoryShare = exports == null ? 10 : 5;
-    // The order of a row's targets changes neither its degree nor a layout without weights.
-    edges =
-        omitsEdgeLists && !filter.dropsEdges() && !state.getLayoutKey().getWeighted()
-            ? RecordSorter.createForGrouping(task, memoryShare)
-            : new RecordSorter(task, memoryShare);
+    sortsEdges = !omitsEdgeLists || filter.dropsEdges() || state.getLayoutKey().getWeighted();
+    exportSink = exports == null ? null : exports.groupRecords();
+    edges = new RecordSorter(task, exports == null ? 10 : 5);
+    sortingSink = RowSink.expandRows(edges);
     adjacency =
         omitsEdgeLists
             ? AdjacencyWriter.createForDegrees(task.getBufferManager(), writer)
@@ -45,30 +57,27 @@ final class AdjacencySorter implements PartitionSplitter.Sink, AutoCloseable {
                 writer,
                 Adjacency.getTargetBitCount(firstIndexes[firstIndexes.length - 1]),
                 weighted);
+    partition = task.getFirstItem();
+    endPartition = task.getEndItem();
   }
 
   @Override
-  public void addRange(int partition, RecordBatch batch, int start, int end) throws IOException {
-    edges.addRecords(batch, start, end);
+  public void addRows(RowBatch rows) throws IOException {
+    finishPartitions(rows.keys[0]);
+    if (sortsEdges) {
+      sortingSink.addRows(rows);
+    } else {
+      adjacency.addDegrees(rows, firstIndexes[partition]);
+      Objects.requireNonNull(exports).addRows(rows);
+    }
   }
 
-  @Override
-  public void finishPartition(int partition) throws IOException {
-    SectionWriter.checkElementCount(edges.getRecordCount());
-    long firstIndex = firstIndexes[partition];
-    adjacency.startPartition((int) (firstIndexes[partition + 1] - firstIndex));
-    filter.scanEdges(
-        edges,
-        batch -> {
-          adjacency.addEdges(batch, 0, batch.count, index -> (int) (index - firstIndex));
-          if (exports != null) {
-            exports.addBatch(partition, batch);
-          }
-        });
-    edges.clearRecords();
-    adjacency.finishPartition(partition);
-    if (exports != null) {
-      exports.finishPartition(partition);
+  /** Finishes the task's partitions whose indexes are all below {@code endIndex}. */
+  void finishPartitions(long endIndex) throws IOException {
+    while (partition < endPartition && firstIndexes[partition + 1] <= endIndex) {
+      finishPartition();
+      partition++;
+      startPartition();
     }
   }
 
@@ -76,5 +85,30 @@ final class AdjacencySorter implements PartitionSplitter.Sink, AutoCloseable {
   public void close() {
     edges.close();
     adjacency.close();
+  }
+
+  /** Is called once before the first rows. */
+  void startPartition() {
+    if (partition < endPartition) {
+      adjacency.startPartition((int) (firstIndexes[partition + 1] - firstIndexes[partition]));
+    }
+  }
+
+  private void finishPartition() throws IOException {
+    SectionWriter.checkElementCount(edges.getRecordCount());
+    long firstIndex = firstIndexes[partition];
+    filter.scanEdges(
+        edges,
+        batch -> {
+          adjacency.addEdges(batch, 0, batch.count, index -> (int) (index - firstIndex));
+          if (exportSink != null) {
+            exportSink.addBatch(batch);
+          }
+        });
+    edges.clearRecords();
+    adjacency.finishPartition(partition);
+    if (exports != null) {
+      exports.finishPartition();
+    }
   }
 }

@@ -53,11 +53,13 @@ public final class AdjacencyStage implements PreparationStage {
         GeneratedAdjacencyStage.writeIds(
             task, task.getFirstDenseIds(task.getStringIdCount()), writer);
       }
+      sorter.startPartition();
       if (state.getInputChunksCount() > 0) {
-        readChunks(task, firstIndexes, sorter);
+        readChunks(task, sorter);
       } else {
         readRuns(task, firstIndexes, sorter);
       }
+      sorter.finishPartitions(Long.MAX_VALUE);
       PreparationResult.Builder result =
           DropSummary.addCounts(writer.commitFile(), filter.getCounts());
       return (exports == null ? result : result.mergeFrom(exports.commitFiles())).build();
@@ -93,15 +95,12 @@ public final class AdjacencyStage implements PreparationStage {
   }
 
   /** Reads the chunks that the {@code ChunkStage} task with the same partitions wrote. */
-  private static void readChunks(PreparationTask task, long[] firstIndexes, AdjacencySorter sorter)
-      throws IOException {
-    PartitionSplitter splitter = new PartitionSplitter(task, firstIndexes, sorter);
+  private static void readChunks(PreparationTask task, AdjacencySorter sorter) throws IOException {
     ChunkReader.scanChunks(
         task,
         countChunksBefore(task.getState(), task.getTaskIndex()),
         countChunksBefore(task.getState(), task.getTaskIndex() + 1),
-        splitter);
-    splitter.finishPartitions(Long.MAX_VALUE);
+        sorter);
   }
 
   private static int countChunksBefore(PreparationState state, int taskIndex) {
@@ -120,16 +119,14 @@ public final class AdjacencyStage implements PreparationStage {
       smallIds.readWords(task, 0, state.getSmallIdLimit());
       smallIds.numberIds();
       task.forEachItem(
-          partition -> {
-            reader.readBatches(
-                partition,
-                batch -> {
-                  smallIds.convertIdsToIndexes(batch.keys, batch.count);
-                  smallIds.convertIdsToIndexes(batch.values, batch.count);
-                  sorter.addRange(partition, batch, 0, batch.count);
-                });
-            sorter.finishPartition(partition);
-          });
+          partition ->
+              reader.readRows(
+                  partition,
+                  rows -> {
+                    smallIds.convertIdsToIndexes(rows.keys, rows.rowCount);
+                    smallIds.convertIdsToIndexes(rows.values, rows.count);
+                    sorter.addRows(rows);
+                  }));
     }
   }
 }

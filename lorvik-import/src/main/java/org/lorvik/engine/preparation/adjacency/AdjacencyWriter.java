@@ -11,6 +11,7 @@ import org.lorvik.engine.graph.SectionPacker;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.preparation.sort.RecordBatch;
+import org.lorvik.engine.preparation.sort.RowBatch;
 import org.lorvik.engine.preparation.task.SectionWriter;
 import org.lorvik.engine.proto.SectionKind;
 
@@ -66,9 +67,7 @@ public final class AdjacencyWriter implements AutoCloseable {
   public void addEdges(RecordBatch edges, int start, int end, LongToIntFunction vertexOfSource) {
     for (int first = start; first < end; ) {
       int next = edges.findKeyEnd(first, end);
-      int vertex = Objects.checkIndex(vertexOfSource.applyAsInt(edges.keys[first]), vertexCount);
-      NativeMemory.setInt(
-          degreesAddress, vertex, NativeMemory.getInt(degreesAddress, vertex) + next - first);
+      addToDegree(vertexOfSource.applyAsInt(edges.keys[first]), next - first);
       first = next;
     }
     if (targetBitCount > 0) {
@@ -78,6 +77,14 @@ public final class AdjacencyWriter implements AutoCloseable {
       appendColumn(edges.weights, start, end, weights, Long.SIZE);
     }
     edgeCount += end - start;
+  }
+
+  /** Adds rows in any order to a writer of {@link #createForDegrees}. */
+  void addDegrees(RowBatch rows, long firstIndex) {
+    for (int row = 0, start = 0; row < rows.rowCount; start = rows.ends[row++]) {
+      addToDegree(rows.keys[row] - firstIndex, rows.ends[row] - start);
+    }
+    edgeCount += rows.count;
   }
 
   public void finishPartition(int partition) throws IOException {
@@ -97,6 +104,11 @@ public final class AdjacencyWriter implements AutoCloseable {
     bufferedDegrees.forEach(degrees -> degrees.section().close());
     targets.close();
     weights.close();
+  }
+
+  private void addToDegree(long vertex, int count) {
+    int index = (int) Objects.checkIndex(vertex, vertexCount);
+    NativeMemory.setInt(degreesAddress, index, NativeMemory.getInt(degreesAddress, index) + count);
   }
 
   private void writeDegrees() throws IOException {

@@ -33,12 +33,13 @@ public final class ChunkStage implements PreparationStage {
                 : task.openRuns(state.getEdgeRunsList(), firstIds);
         ShuffleReader vertices = task.openRuns(task.getState().getIdRunsList(), firstIds);
         IdChunkBuilder chunks = new IdChunkBuilder(task, result)) {
+      BatchSink records = chunks.groupRecords();
       task.forEachItem(
           partition -> {
             if (state.hasClustering()) {
-              Clustering.scanEdges(edges, partition, isWeighted, chunks);
+              Clustering.scanEdges(edges, partition, isWeighted, records);
             } else {
-              edges.readBatches(partition, chunks);
+              edges.readRows(partition, chunks);
             }
             vertices.readBatches(partition, chunks::addVertexBatch);
           });

@@ -3,9 +3,10 @@ package org.lorvik.engine.preparation.chunk;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.preparation.ids.IdPositions;
-import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSource;
+import org.lorvik.engine.preparation.sort.RowBatch;
+import org.lorvik.engine.preparation.sort.RowSink;
 import org.lorvik.engine.preparation.sort.RunWriter;
 import org.lorvik.engine.preparation.task.PreparationTask;
 import org.lorvik.engine.proto.InputChunk;
@@ -13,7 +14,7 @@ import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.SortedRun;
 
 /** Writes the files that chunks of integer and of string ids share, one chunk at a time. */
-final class ChunkWriter implements BatchSink, AutoCloseable {
+final class ChunkWriter implements RowSink, AutoCloseable {
   /** One task numbers a chunk's edges, so a large file must yield several chunks. */
   private static final long MAX_EDGE_COUNT = 48 << 20;
 
@@ -35,13 +36,13 @@ final class ChunkWriter implements BatchSink, AutoCloseable {
 
   /** Adds records (source number, target number). */
   @Override
-  public void addBatch(RecordBatch batch) throws IOException {
+  public void addRows(RowBatch rows) throws IOException {
     task.checkCancellation();
     if (edges == null) {
       edges = RunWriter.createForLocalReader(task, task.getMemoryBytes(16));
     }
-    edges.addBatch(batch);
-    edgeCount += batch.count;
+    edges.addRows(rows);
+    edgeCount += rows.count;
   }
 
   /** Adds the chunk to the task's result, given its ascending records (rank, number). */

@@ -7,6 +7,8 @@ import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordBuffer;
 import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.RowBatch;
+import org.lorvik.engine.preparation.sort.RowSink;
 import org.lorvik.engine.preparation.sort.RunWriter;
 import org.lorvik.engine.preparation.task.PreparationTask;
 import org.lorvik.engine.proto.PreparationResult;
@@ -15,7 +17,7 @@ import org.lorvik.engine.proto.PreparationResult;
  * Divides edges between integer ids into chunks. An id gets a new number whenever it is missing
  * from a direct-mapped cache, and the sort at the chunk's end finds the remaining duplicates.
  */
-final class IdChunkBuilder implements BatchSink, AutoCloseable {
+final class IdChunkBuilder implements RowSink, AutoCloseable {
 
   /** Holds the sort records of both endpoints of one batch. */
   private static final long MIN_SORT_BYTES = 2 * RecordBatch.CAPACITY * 32;
@@ -36,7 +38,6 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
   private final long[] slots;
 
   private final int[] slotIndexes = new int[RecordBatch.CAPACITY];
-  private final long[] groupSources = new long[RecordBatch.CAPACITY];
   private final RecordBatch newIds = new RecordBatch();
 
   /** Keeps the compiler from removing the loads that prefetch the slots. */
@@ -63,12 +64,11 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
 
   /** Adds records (source id, target id). */
   @Override
-  public void addBatch(RecordBatch batch) throws IOException {
-    finishChunkIfFull(2 * batch.count);
-    convertIdsToNumbers(groupSources, groupKeys(batch.keys, batch.count));
-    expandGroups(batch.keys, batch.count);
-    convertIdsToNumbers(batch.values, batch.count);
-    chunks.addBatch(batch);
+  public void addRows(RowBatch rows) throws IOException {
+    finishChunkIfFull(rows.rowCount + rows.count);
+    convertIdsToNumbers(rows.keys, rows.rowCount);
+    convertIdsToNumbers(rows.values, rows.count);
+    chunks.addRows(rows);
   }
 
   /** Adds the keys as vertices. */
@@ -133,25 +133,6 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
     }
     numberNewIds(firstRank, count);
     return previousId;
-  }
-
-  /** Replaces each key by the index of its group of equal keys, and returns the group count. */
-  private int groupKeys(long[] keys, int count) {
-    long previousKey = keys[0];
-    int group = 0;
-    for (int index = 0; index < count; index++) {
-      group += countDifference(keys[index], previousKey);
-      previousKey = keys[index];
-      groupSources[group] = previousKey;
-      keys[index] = group;
-    }
-    return group + 1;
-  }
-
-  private void expandGroups(long[] keys, int count) {
-    for (int index = 0; index < count; index++) {
-      keys[index] = groupSources[(int) keys[index]];
-    }
   }
 
   private void convertIdsToNumbers(long[] column, int count) {

@@ -6,6 +6,7 @@ import org.lorvik.engine.graph.StringFileWriter;
 import org.lorvik.engine.preparation.ids.StringTable;
 import org.lorvik.engine.preparation.read.EncodedRow;
 import org.lorvik.engine.preparation.read.StringRowSink;
+import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.preparation.task.IntArray;
@@ -19,6 +20,7 @@ final class StringIdSink extends StringRowSink {
 
   private final PreparationTask task;
   private final ChunkWriter chunks;
+  private final BatchSink edgeSink;
   private final StringTable ids;
 
   private final TargetCache cache = new TargetCache();
@@ -38,6 +40,7 @@ final class StringIdSink extends StringRowSink {
   StringIdSink(PreparationTask task, PreparationResult.Builder result) {
     this.task = task;
     chunks = new ChunkWriter(task, result);
+    edgeSink = chunks.groupRecords();
     // Shuffled rows repeat an id only within a short distance.
     long usefulBytes =
         task.getState().getShufflesSources() ? RecordSorter.getUsefulBytes(task) : Long.MAX_VALUE;
@@ -157,7 +160,7 @@ final class StringIdSink extends StringRowSink {
       int slot = stagedSlots[stagedSlotCount - 1];
       cache.values[slot] = resolveReference(cache.values[slot], numbers);
     }
-    pending.flushRecords(chunks);
+    pending.flushRecords(edgeSink);
   }
 
   /** Has no branch, because cache hits are unpredictable. */

@@ -6,6 +6,7 @@ import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.preparation.order.Clustering;
 import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RowSink;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.preparation.sort.SortContext;
 import org.lorvik.engine.preparation.task.PreparationTask;
@@ -53,27 +54,32 @@ public final class ChunkReader {
 
   /** Scans the edges, with each endpoint replaced by its int64 in {@code valuesByRank}. */
   public void scanEdges(NativeBuffer valuesByRank, BatchSink sink) throws IOException {
+    scanRows(valuesByRank, RowSink.expandRows(sink));
+  }
+
+  private void scanRows(NativeBuffer valuesByRank, RowSink sink) throws IOException {
     try (NativeBuffer valuesByNumber =
         task.getBufferManager().allocateBuffer((long) chunk.getNumberCount() * Long.BYTES)) {
       long address = valuesByNumber.getAddress();
       scanRuns(
           List.of(chunk.getNumberRun()),
-          batch -> {
-            gatherValues(valuesByRank.getAddress(), batch.keys, batch.count);
-            scatterValues(batch.values, batch.keys, batch.count, address);
-          });
+          RowSink.expandRows(
+              batch -> {
+                gatherValues(valuesByRank.getAddress(), batch.keys, batch.count);
+                scatterValues(batch.values, batch.keys, batch.count, address);
+              }));
       scanRuns(
           chunk.getEdgeRunsList(),
-          batch -> {
-            gatherValues(address, batch.keys, batch.count);
-            gatherValues(address, batch.values, batch.count);
-            sink.addBatch(batch);
+          rows -> {
+            gatherValues(address, rows.keys, rows.rowCount);
+            gatherValues(address, rows.values, rows.count);
+            sink.addRows(rows);
           });
     }
   }
 
   /** Scans the edges of the chunks from {@code first} up to {@code end}, between vertex indexes. */
-  public static void scanChunks(PreparationTask task, int first, int end, BatchSink sink)
+  public static void scanChunks(PreparationTask task, int first, int end, RowSink sink)
       throws IOException {
     if (first == end) {
       return;
@@ -88,19 +94,19 @@ public final class ChunkReader {
                 ? Clustering.readIndexes(
                     task, state.getClustering(), index, reader.chunk.getIdCount())
                 : reader.readIndexes(positions)) {
-          reader.scanEdges(indexes, sink);
+          reader.scanRows(indexes, sink);
         }
       }
     }
   }
 
-  private void scanRuns(List<SortedRun> runs, BatchSink sink) throws IOException {
+  private void scanRuns(List<SortedRun> runs, RowSink sink) throws IOException {
     try (ShuffleReader reader = new ShuffleReader(task, runs)) {
-      reader.readBatches(
+      reader.readRows(
           0,
-          batch -> {
+          rows -> {
             task.checkCancellation();
-            sink.addBatch(batch);
+            sink.addRows(rows);
           });
     }
   }

@@ -38,18 +38,16 @@ final class EntryList implements AutoCloseable {
     count = (int) newCount;
   }
 
-  /**
-   * Appends (row - {@code firstRow}, value - {@code firstValue}) for each record of {@code batch},
-   * whose columns are {@code rows} and {@code values} in either order.
-   */
-  void addRecords(long[] rows, long firstRow, long[] values, long firstValue, RecordBatch batch) {
+  /** Appends (key - {@code firstKey}, value) for each record. */
+  void addRecords(RecordBatch batch, long firstKey) {
     int start = count;
     setCount((long) start + batch.count);
     Columns columns = getColumns().skipEntries(start);
+    long[] keys = batch.keys;
+    long[] values = batch.values;
     long[] weights = batch.weights;
     for (int index = 0, end = batch.count; index < end; index++) {
-      columns.setEntry(
-          index, (int) (rows[index] - firstRow), values[index] - firstValue, weights[index]);
+      columns.setEntry(index, (int) (keys[index] - firstKey), values[index], weights[index]);
     }
   }
 

@@ -4,16 +4,19 @@ import java.util.Arrays;
 import org.lorvik.engine.graph.BitPacking;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.task.IntArray;
 
 /** Orders an {@link EntryList} in memory by value, and then by weight bits. */
 final class EntrySorter implements AutoCloseable {
   private static final int MAX_DIGIT_BITS = 16;
   private static final int MIN_DIGIT_BITS = 4;
 
+  private final BufferManager manager;
   private final EntryList scratch;
   private int[] positions = new int[0];
 
   EntrySorter(BufferManager manager, boolean isWeighted) {
+    this.manager = manager;
     scratch = new EntryList(manager, isWeighted);
   }
 
@@ -50,9 +53,44 @@ final class EntrySorter implements AutoCloseable {
     }
   }
 
+  /** Sorts stably by row instead. Every row is below {@code rowCount}. */
+  void sortByRow(EntryList entries, int rowCount) {
+    int count = entries.getCount();
+    if (hasAscendingRows(entries.getColumns(), count)) {
+      return;
+    }
+    scratch.setCount(0);
+    scratch.setCount(count);
+    try (IntArray cursors = new IntArray(manager, rowCount)) {
+      RowWriter.countEntries(entries, cursors.getAddress());
+      RowWriter.convertCountsToStarts(cursors.getAddress(), rowCount);
+      scatterByRow(entries, cursors.getAddress());
+    }
+    scratch.getColumns().copyEntries(count, entries.getColumns());
+  }
+
   @Override
   public void close() {
     scratch.close();
+  }
+
+  private static boolean hasAscendingRows(EntryList.Columns entries, int count) {
+    int index = 1;
+    while (index < count && entries.getRow(index - 1) <= entries.getRow(index)) {
+      index++;
+    }
+    return index >= count;
+  }
+
+  private void scatterByRow(EntryList entries, long cursors) {
+    EntryList.Columns source = entries.getColumns();
+    EntryList.Columns target = scratch.getColumns();
+    for (int index = 0, count = entries.getCount(); index < count; index++) {
+      int row = source.getRow(index);
+      int position = NativeMemory.getInt(cursors, row);
+      NativeMemory.setInt(cursors, row, position + 1);
+      target.setEntry(position, row, source.getValue(index), source.getWeight(index));
+    }
   }
 
   private void sortColumn(EntryList entries, int start, boolean isByWeight) {

@@ -61,7 +61,7 @@ public final class ExportBuilder implements AutoCloseable {
     } else {
       addPartialReferences(directEdges, partialTargets, directCount);
     }
-    RowWriter.appendRows(section, key, partialEntries, partialTargets.length);
+    new RowWriter(null, partialEntries, partialTargets.length).appendRows(section, key);
     references.addTransposed(directEdges, firstSlot);
     return (long) directCount + (key.getCombined() ? partialTargets.length : 0);
   }

@@ -2,6 +2,7 @@ package org.lorvik.engine.preparation.layout;
 
 import java.io.IOException;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.task.Manifests;
 import org.lorvik.engine.preparation.task.NextStep;
 import org.lorvik.engine.preparation.task.PreparationStage;
@@ -21,12 +22,13 @@ public final class ExportStage implements PreparationStage {
             new EdgePrefetcher(task, graph, PartitionEdges.getDirection(key), key.getWeighted());
         ExportWriter exports =
             new ExportWriter(task, graph.getFirstVertexIndexes(), prefetcher.countEdges(), 8)) {
+      BatchSink sink = exports.groupRecords();
       task.forEachItem(
-          partition -> {
+          _ -> {
             try (PartitionEdges edges = prefetcher.takeEdges()) {
-              edges.scanBatches(batch -> exports.addBatch(partition, batch));
+              edges.scanBatches(sink);
             }
-            exports.finishPartition(partition);
+            exports.finishPartition();
           });
       return exports.commitFiles();
     }

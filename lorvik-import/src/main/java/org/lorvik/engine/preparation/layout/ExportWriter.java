@@ -1,12 +1,11 @@
 package org.lorvik.engine.preparation.layout;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.SectionPacker;
-import org.lorvik.engine.preparation.sort.RecordBatch;
-import org.lorvik.engine.preparation.sort.RecordSink;
+import org.lorvik.engine.preparation.sort.RowBatch;
+import org.lorvik.engine.preparation.sort.RowSink;
 import org.lorvik.engine.preparation.sort.RunWriter;
 import org.lorvik.engine.preparation.task.PreparationTask;
 import org.lorvik.engine.preparation.task.SectionWriter;
@@ -19,9 +18,10 @@ import org.lorvik.engine.proto.SortedRun;
 /**
  * Writes the export slots of a task's partitions, in order, and shuffles (target index, provisional
  * slot) for every direct edge and partial. It also retains, in one run, the edges that {@link
- * RowStage} needs: the local ones, or all of a mirrored layout.
+ * RowStage} needs: (source index, local target) for the local ones, or (source index, target index)
+ * for all of a mirrored layout.
  */
-public final class ExportWriter implements AutoCloseable {
+public final class ExportWriter implements RowSink, AutoCloseable {
   private final long[] firstIndexes;
   private final SectionWriter writer;
   private final EntryList remoteEdges;
@@ -29,8 +29,9 @@ public final class ExportWriter implements AutoCloseable {
   private final SectionPacker section;
   private final PartitionShuffle references;
   private final PreparationTask task;
-  private final RecordBatch localEdges = new RecordBatch();
-  private final int[] remoteIndexes = new int[RecordBatch.CAPACITY];
+  private final EdgeSplitter splitter = new EdgeSplitter();
+  private final EntrySorter sorter;
+  private int partition;
   private @Nullable RunWriter retainedEdges;
   private long nextSlot;
 
@@ -41,10 +42,11 @@ public final class ExportWriter implements AutoCloseable {
     PreparationState state = task.getState();
     LayoutKey key = state.getLayoutKey();
     this.task = task;
-    Arrays.fill(localEdges.weights, RecordSink.UNIT_WEIGHT);
+    partition = task.getFirstItem();
     this.firstIndexes = firstIndexes;
     nextSlot = getProvisionalFirstSlot(state, firstIndexes, task.getTaskIndex());
     remoteEdges = new EntryList(task.getBufferManager(), key.getWeighted());
+    sorter = new EntrySorter(task.getBufferManager(), key.getWeighted());
     builder =
         new ExportBuilder(
             task.getBufferManager(),
@@ -73,30 +75,29 @@ public final class ExportWriter implements AutoCloseable {
   }
 
   /**
-   * Adds the next records (source index, target index) of {@code partition}. They are ordered by
-   * source, and in a weighted layout also by target and weight.
+   * Adds rows (source index, target indexes) of the current partition. In a weighted layout they
+   * are ordered by source, target and weight.
    */
-  public void addBatch(int partition, RecordBatch edges) throws IOException {
-    LayoutKey key = task.getState().getLayoutKey();
-    long firstIndex = firstIndexes[partition];
-    int remoteCount = splitRecords(edges, firstIndex, firstIndexes[partition + 1] - 1);
-    addRemoteRecords(edges, remoteCount, firstIndex);
-    if (key.getWeighted()) {
-      copyLocalWeights(edges, remoteCount);
-    }
-    RecordBatch retained = PartitionEdges.isMirrored(key) ? edges : localEdges;
+  @Override
+  public void addRows(RowBatch rows) throws IOException {
+    splitter.splitRows(rows, firstIndexes[partition], firstIndexes[partition + 1], remoteEdges);
+    RowBatch retained =
+        PartitionEdges.isMirrored(task.getState().getLayoutKey()) ? rows : splitter.localRows;
     if (retained.count > 0) {
       if (retainedEdges == null) {
         retainedEdges = RunWriter.createForLocalReader(task, task.getMemoryBytes(16));
       }
-      retainedEdges.addBatch(retained);
+      retainedEdges.addRows(retained);
     }
   }
 
-  public void finishPartition(int partition) throws IOException {
+  /** Writes the current partition, and starts the next one. */
+  public void finishPartition() throws IOException {
     int vertexCount = (int) (firstIndexes[partition + 1] - firstIndexes[partition]);
+    sorter.sortByRow(remoteEdges, vertexCount);
     long slotCount = builder.buildExports(remoteEdges, vertexCount, section, nextSlot, references);
     writer.writePackedSection(section, SectionKind.EXPORTS, partition, slotCount);
+    partition++;
     nextSlot += slotCount;
     remoteEdges.setCount(0);
   }
@@ -119,50 +120,9 @@ public final class ExportWriter implements AutoCloseable {
     }
   }
 
-  /** Copies the local edges and lists the others, without a branch. Returns the others' count. */
-  private int splitRecords(RecordBatch edges, long minIndex, long maxIndex) {
-    long[] sources = edges.keys;
-    long[] targets = edges.values;
-    long[] localSources = localEdges.keys;
-    long[] localTargets = localEdges.values;
-    int[] indexes = remoteIndexes;
-    int remoteCount = 0;
-    for (int index = 0, end = edges.count; index < end; index++) {
-      long target = targets[index];
-      int position = (index - remoteCount) & (RecordBatch.CAPACITY - 1);
-      localSources[position] = sources[index];
-      localTargets[position] = target;
-      indexes[remoteCount & (RecordBatch.CAPACITY - 1)] = index;
-      remoteCount += (int) (((target - minIndex) | (maxIndex - target)) >>> 63);
-    }
-    localEdges.count = edges.count - remoteCount;
-    return remoteCount;
-  }
-
-  private void addRemoteRecords(RecordBatch edges, int remoteCount, long firstIndex) {
-    int start = remoteEdges.getCount();
-    remoteEdges.setCount((long) start + remoteCount);
-    EntryList.Columns columns = remoteEdges.getColumns().skipEntries(start);
-    for (int position = 0; position < remoteCount; position++) {
-      int index = remoteIndexes[position];
-      columns.setEntry(
-          position,
-          (int) (edges.keys[index] - firstIndex),
-          edges.values[index],
-          edges.weights[index]);
-    }
-  }
-
-  private void copyLocalWeights(RecordBatch edges, int remoteCount) {
-    for (int position = 0, start = 0; position <= remoteCount; position++) {
-      int end = position < remoteCount ? remoteIndexes[position] : edges.count;
-      System.arraycopy(edges.weights, start, localEdges.weights, start - position, end - start);
-      start = end + 1;
-    }
-  }
-
   private void freeBuffers() {
     remoteEdges.close();
+    sorter.close();
     builder.close();
     section.close();
     references.close();

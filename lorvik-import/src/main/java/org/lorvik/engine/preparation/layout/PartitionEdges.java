@@ -71,7 +71,7 @@ public final class PartitionEdges implements RecordSource, AutoCloseable {
   /** Replaces the contents of {@code edges} by (local source, target index), in that order. */
   void listEdges(EntryList edges) throws IOException {
     edges.setCount(0);
-    scanBatches(batch -> edges.addRecords(batch.keys, firstIndex, batch.values, 0, batch));
+    scanBatches(batch -> edges.addRecords(batch, firstIndex));
   }
 
   @Override

@@ -48,6 +48,10 @@ public final class RowStage implements PreparationStage {
     private final long[] provisionalFirstSlots;
     private final long[] firstSlots;
     private final long[] firstIndexes;
+
+    /** Stays empty in a mirrored layout, whose local edges are entries in both directions. */
+    private final LocalEdges localEdges;
+
     private final EntryList entries;
     private final EntryList outEdges;
     private final EntrySorter sorter;
@@ -75,6 +79,7 @@ public final class RowStage implements PreparationStage {
       firstSlots =
           state.getTaskBoundsList().stream().mapToLong(item -> slotsByPartition[item]).toArray();
       this.firstIndexes = firstIndexes;
+      localEdges = new LocalEdges(task.getBufferManager(), key.getWeighted());
       entries = new EntryList(task.getBufferManager(), key.getWeighted());
       sorter = new EntrySorter(task.getBufferManager(), key.getWeighted());
     }
@@ -85,22 +90,17 @@ public final class RowStage implements PreparationStage {
       int vertexCount = (int) (firstIndexes[partition + 1] - firstIndex);
       entries.setCount(0);
       if (PartitionEdges.isMirrored(key)) {
-        edges.readBatches(
-            partition, batch -> entries.addRecords(batch.keys, firstIndex, batch.values, 0, batch));
+        edges.readBatches(partition, batch -> entries.addRecords(batch, firstIndex));
         entries.moveOutsideEntries(firstIndex, firstIndex + vertexCount, outEdges);
         transposeEntries(firstIndex, 0);
         transposeEntries(1, entries.getCount());
         sorter.sortEntries(entries, 0);
         sorter.sortEntries(outEdges, 0);
       } else {
-        edges.readBatches(
-            partition,
-            batch ->
-                entries.addRecords(batch.values, firstIndex, batch.keys, firstIndex - 1, batch));
+        localEdges.readEdges(edges, partition, firstIndex, vertexCount);
       }
       int localCount = entries.getCount();
-      references.readBatches(
-          partition, batch -> entries.addRecords(batch.keys, firstIndex, batch.values, 0, batch));
+      references.readBatches(partition, batch -> entries.addRecords(batch, firstIndex));
       // The runs are in slot order, unless a stage has merged them.
       if (!isAscending(localCount)) {
         sorter.sortEntries(entries, localCount);
@@ -108,12 +108,14 @@ public final class RowStage implements PreparationStage {
       EntrySorter.mergeEntries(entries, localCount, outEdges);
       int ghostCount = convertSlotsToEntries(localCount, vertexCount);
       ghostWriter.writeSection(ghosts, SectionKind.GHOSTS, partition, ghostCount);
-      RowWriter.appendRows(rows, key, entries, vertexCount);
-      writer.writePackedSection(rows, SectionKind.ROWS, partition, entries.getCount());
+      RowWriter rowWriter = new RowWriter(localEdges, entries, vertexCount);
+      rowWriter.appendRows(rows, key);
+      writer.writePackedSection(rows, SectionKind.ROWS, partition, rowWriter.getEntryCount());
     }
 
     @Override
     public void close() {
+      localEdges.close();
       entries.close();
       outEdges.close();
       sorter.close();

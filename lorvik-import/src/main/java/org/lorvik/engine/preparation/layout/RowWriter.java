@@ -3,6 +3,7 @@ package org.lorvik.engine.preparation.layout;
 import static org.lorvik.engine.memory.NativeMemory.getInt;
 import static org.lorvik.engine.memory.NativeMemory.setInt;
 
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.PlainRows;
 import org.lorvik.engine.graph.SectionPacker;
 import org.lorvik.engine.graph.SlicedRows;
@@ -16,20 +17,81 @@ import org.lorvik.engine.proto.LayoutKey;
 
 /** Appends {@link SlicedRows} or {@link PlainRows} to a section. */
 final class RowWriter {
-  private RowWriter() {}
+  /**
+   * The rows that are being filled.
+   *
+   * @param cursors an int32 per row: the position of its next entry
+   * @param isWide whether {@code indexes} are int32 instead of uint16
+   * @param weights 0 in a layout without weights
+   */
+  record Output(long cursors, long indexes, boolean isWide, long weights) {
+    /** Returns a new record, whose fields the JIT compiler keeps in registers. */
+    Output copyFields() {
+      return new Output(cursors, indexes, isWide, weights);
+    }
 
-  /** Appends the rows of {@code entries}, whose values ascend. */
-  static void appendRows(SectionPacker section, LayoutKey key, EntryList entries, int rowCount) {
-    if (key.getCombined()) {
-      appendSlicedRows(section, key.getWeighted(), entries, rowCount);
-    } else {
-      appendPlainRows(section, key.getWeighted(), entries, rowCount);
+    void appendEntry(int row, int entry, long weightBits) {
+      int position = getInt(cursors, row);
+      setInt(cursors, row, position + 1);
+      if (isWide) {
+        setInt(indexes, position, entry);
+      } else {
+        NativeMemory.setUnsignedShort(indexes, position, entry);
+      }
+      if (weights != 0) {
+        NativeMemory.setLong(weights, position, weightBits);
+      }
     }
   }
 
-  private static void appendSlicedRows(
-      SectionPacker section, boolean isWeighted, EntryList entries, int rowCount) {
-    long count = entries.getCount();
+  private final @Nullable LocalEdges localEdges;
+  private final EntryList entries;
+  private final int rowCount;
+  private final int entryCount;
+
+  /**
+   * Takes the rows' first entries, if any, and then {@code entries}, whose larger values ascend.
+   */
+  RowWriter(@Nullable LocalEdges localEdges, EntryList entries, int rowCount) {
+    this.localEdges = localEdges;
+    this.entries = entries;
+    this.rowCount = rowCount;
+    entryCount =
+        SectionWriter.checkElementCount(
+            (long) entries.getCount() + (localEdges == null ? 0 : localEdges.getEdgeCount()));
+  }
+
+  int getEntryCount() {
+    return entryCount;
+  }
+
+  void appendRows(SectionPacker section, LayoutKey key) {
+    if (key.getCombined()) {
+      appendSlicedRows(section, key.getWeighted());
+    } else {
+      appendPlainRows(section, key.getWeighted());
+    }
+  }
+
+  /** Adds the length of each row of {@code entries} to its int32 in {@code counts}. */
+  static void countEntries(EntryList entries, long counts) {
+    EntryList.Columns columns = entries.getColumns();
+    for (int index = 0, end = entries.getCount(); index < end; index++) {
+      int row = columns.getRow(index);
+      setInt(counts, row, getInt(counts, row) + 1);
+    }
+  }
+
+  static void convertCountsToStarts(long counts, int rowCount) {
+    for (int row = 0, start = 0; row < rowCount; row++) {
+      int length = getInt(counts, row);
+      setInt(counts, row, start);
+      start += length;
+    }
+  }
+
+  private void appendSlicedRows(SectionPacker section, boolean isWeighted) {
+    long count = entryCount;
     BufferManager manager = section.getManager();
     try (IntArray offsets = new IntArray(manager, rowCount + 1);
         NativeBuffer indexes = manager.allocateBuffer(count * Integer.BYTES);
@@ -40,19 +102,21 @@ final class RowWriter {
               offsets.getAddress(),
               indexes.getAddress(),
               isWeighted ? weights.getAddress() : 0);
-      sortEntries(
-          entries, rowCount, rows.offsets(), rows.indexes(), /* isWide= */ true, rows.weights());
+      sortEntries(rows.offsets(), rows.indexes(), /* isWide= */ true, rows.weights());
       SlicedRowsEncoder.encodeRows(manager, rows, section::appendBytes);
     }
   }
 
-  private static void appendPlainRows(
-      SectionPacker section, boolean isWeighted, EntryList entries, int rowCount) {
-    int count = entries.getCount();
-    boolean isWide = count > 0 && entries.getColumns().getValue(count - 1) > Character.MAX_VALUE;
+  private void appendPlainRows(SectionPacker section, boolean isWeighted) {
+    long maxEntry =
+        entries.getCount() > 0
+            ? entries.getColumns().getValue(entries.getCount() - 1)
+            : localEdges == null ? 0 : localEdges.getMaxEntry();
+    boolean isWide = maxEntry > Character.MAX_VALUE;
     int entryBytes = isWide ? Integer.BYTES : Character.BYTES;
-    int paddedCount = SectionWriter.checkElementCount((long) count + PlainRows.PADDING_ENTRY_COUNT);
-    long weightBytes = isWeighted ? (long) count * Double.BYTES : 0;
+    int paddedCount =
+        SectionWriter.checkElementCount((long) entryCount + PlainRows.PADDING_ENTRY_COUNT);
+    long weightBytes = isWeighted ? (long) entryCount * Double.BYTES : 0;
     long paddingBytes = 64;
     section.reserveBytes(
         (long) rowCount * Integer.BYTES
@@ -63,48 +127,29 @@ final class RowWriter {
     long offsets = section.appendNumbers(rowCount + 1, Integer.BYTES, 1);
     long indexes = section.appendNumbers(paddedCount, entryBytes, 1);
     long weights = isWeighted ? section.appendBytes(weightBytes) : 0;
-    sortEntries(entries, rowCount, offsets, indexes, isWide, weights);
+    sortEntries(offsets, indexes, isWide, weights);
   }
 
-  /**
-   * Sorts {@code entries} stably by row. {@code offsets} are zeros, and {@code weights} may be 0.
-   */
-  private static void sortEntries(
-      EntryList entries, int rowCount, long offsets, long indexes, boolean isWide, long weights) {
-    long cursors = offsets + Integer.BYTES;
-    countEntries(entries, cursors);
-    for (int row = 0, start = 0; row < rowCount; row++) {
-      int length = getInt(cursors, row);
-      setInt(cursors, row, start);
-      start += length;
+  /** Sorts the entries stably by row. {@code offsets} are zeros, and {@code weights} may be 0. */
+  private void sortEntries(long offsets, long indexes, boolean isWide, long weights) {
+    Output output = new Output(offsets + Integer.BYTES, indexes, isWide, weights);
+    countEntries(entries, output.cursors);
+    if (localEdges != null) {
+      localEdges.countEntries(output.cursors);
     }
-    scatterEntries(entries, cursors, indexes, isWide, weights);
-  }
-
-  private static void countEntries(EntryList entries, long counts) {
-    EntryList.Columns columns = entries.getColumns();
-    for (int index = 0, end = entries.getCount(); index < end; index++) {
-      int row = columns.getRow(index);
-      setInt(counts, row, getInt(counts, row) + 1);
+    convertCountsToStarts(output.cursors, rowCount);
+    if (localEdges != null) {
+      localEdges.scatterEntries(output);
     }
+    scatterEntries(output);
   }
 
-  private static void scatterEntries(
-      EntryList entries, long cursors, long indexes, boolean isWide, long weights) {
+  private void scatterEntries(Output output) {
     EntryList.Columns columns = entries.getColumns();
+    Output target = output.copyFields();
     for (int index = 0, end = entries.getCount(); index < end; index++) {
-      int row = columns.getRow(index);
-      int position = getInt(cursors, row);
-      setInt(cursors, row, position + 1);
-      int entry = (int) columns.getValue(index);
-      if (isWide) {
-        setInt(indexes, position, entry);
-      } else {
-        NativeMemory.setUnsignedShort(indexes, position, entry);
-      }
-      if (weights != 0) {
-        NativeMemory.setLong(weights, position, columns.getWeight(index));
-      }
+      target.appendEntry(
+          columns.getRow(index), (int) columns.getValue(index), columns.getWeight(index));
     }
   }
 }

@@ -11,11 +11,8 @@ final class ColumnEncoder {
   private static final int SKIPPED_FRAME_COUNT = 7;
 
   private static final int SAMPLING_STRIDE = 5;
-  private static final int MIN_MEAN_ROW_LENGTH = 4;
 
   private final long[] residuals = new long[PackedColumn.MAX_VALUE_COUNT];
-  private final long[] rowKeys = new long[PackedColumn.MAX_VALUE_COUNT];
-  private final long[] rowLastIndexes = new long[PackedColumn.MAX_VALUE_COUNT];
   private final long[] exceptionPositions = new long[PackedColumn.MAX_VALUE_COUNT];
   private final long[] exceptionBits = new long[PackedColumn.MAX_VALUE_COUNT];
   private final int[] countsByWidth = new int[Long.SIZE + 1];
@@ -32,25 +29,29 @@ final class ColumnEncoder {
     this.predictsValues = predictsValues;
   }
 
-  /** Appends {@code keys[start, end)}, once per row if the rows are long. */
-  void appendKeys(long[] keys, int start, int end, SectionBuilder section) {
-    int rowCount = findRows(keys, start, end);
-    if (rowCount == 1 || rowCount * MIN_MEAN_ROW_LENGTH > end - start) {
-      appendColumn(keys, start, end, section);
-      return;
+  /** Appends the keys, once per row. */
+  void appendKeys(RowBatch frame, SectionBuilder section) {
+    if (frame.rowCount < frame.count) {
+      appendHeader(frame.rowCount, PackedColumn.ROW_KEYS, 0, section);
+      long address = section.reserveBytes(frame.rowCount);
+      for (int row = 0; row < frame.rowCount; row++) {
+        NativeMemory.setByte(address, row, (byte) (frame.ends[row] - 1));
+      }
+      section.appendReservedBytes(address + frame.rowCount);
     }
-
-    for (int row = 0; row < rowCount; row++) {
-      rowKeys[row] = keys[start + (int) rowLastIndexes[row]];
-    }
-    appendRowKeys(rowKeys, rowLastIndexes, rowCount, section);
+    appendColumn(frame.keys, frame.rowCount, section);
   }
 
-  /** Appends a column with one key per row, given the index of each row's last record. */
-  void appendRowKeys(long[] keys, long[] lastIndexes, int rowCount, SectionBuilder section) {
-    appendHeader(rowCount, PackedColumn.ROW_KEYS, 0, section);
-    appendFields(lastIndexes, rowCount, Byte.SIZE, section);
-    appendColumn(keys, 0, rowCount, section);
+  /** Appends the values, bit-packed from a base of 0. */
+  static void appendUnsignedValues(RowBatch frame, SectionBuilder section) {
+    long[] values = frame.values;
+    long usedBits = 0;
+    for (int index = 0, count = frame.count; index < count; index++) {
+      usedBits |= values[index];
+    }
+    int bitCount = roundWidth(BitPacking.countBits(usedBits));
+    appendHeader(0, 0, bitCount, section);
+    appendFields(values, frame.count, bitCount, section);
   }
 
   static void appendHeader(long base, int format, int bitCount, SectionBuilder section) {
@@ -60,39 +61,38 @@ final class ColumnEncoder {
     section.appendReservedBytes(address + PackedColumn.HEADER_BYTES);
   }
 
-  /** Appends {@code values[start, end)}, as {@link RowDeltas} if that saves an eighth. */
-  void appendValues(long[] keys, long[] values, int start, int end, SectionBuilder section) {
-    if (!RecordBatch.isAscending(values, start, end) && --remainingRowSkipCount < 0) {
-      if (deltas.tryEncodeValues(keys, values, start, end, section)) {
+  /** Appends the values, as {@link RowDeltas} if that saves an eighth. */
+  void appendValues(RowBatch frame, SectionBuilder section) {
+    if (!RecordBatch.isAscending(frame.values, 0, frame.count) && --remainingRowSkipCount < 0) {
+      if (deltas.tryEncodeValues(frame, section)) {
         deltas.appendColumn(section);
         remainingRowSkipCount = 0;
         return;
       }
       remainingRowSkipCount = SKIPPED_FRAME_COUNT;
     }
-    appendColumn(values, start, end, section);
+    appendColumn(frame.values, frame.count, section);
   }
 
-  /** Appends {@code column[start, end)} to {@code section}. */
-  void appendColumn(long[] column, int start, int end, SectionBuilder section) {
-    int count = end - start;
-    boolean ascends = RecordBatch.isAscending(column, start, end);
-    long min = ascends ? column[start] : RecordBatch.findMin(column, start, end, Long.MAX_VALUE);
-    long usedBits = ascends && column[end - 1] == min ? 0 : subtractMin(column, start, count, min);
+  /** Appends the first {@code count} values of {@code column} to {@code section}. */
+  void appendColumn(long[] column, int count, SectionBuilder section) {
+    boolean ascends = RecordBatch.isAscending(column, 0, count);
+    long min = ascends ? column[0] : RecordBatch.findMin(column, 0, count, Long.MAX_VALUE);
+    long usedBits = ascends && column[count - 1] == min ? 0 : subtractMin(column, count, min);
     int shift = Long.numberOfTrailingZeros(usedBits) % Long.SIZE;
     int bitCount = roundWidth(BitPacking.countBits(usedBits >>> shift));
     if (predictsValues && bitCount > 1 && (ascends || --remainingSkipCount < 0)) {
       int format = ascends ? PackedColumn.ASCENDING : PackedColumn.NEAR_PREVIOUS;
-      long step = ascends ? subtractPrevious(column, start, count) : 0;
+      long step = ascends ? subtractPrevious(column, count) : 0;
       if (!ascends) {
-        encodeDifferences(column, start, count);
+        encodeDifferences(column, count);
       }
-      if (tryAppendResiduals(format, column[start], step, count, bitCount, section)) {
+      if (tryAppendResiduals(format, column[0], step, count, bitCount, section)) {
         remainingSkipCount = 0;
         return;
       }
       remainingSkipCount = SKIPPED_FRAME_COUNT;
-      subtractMin(column, start, count, min);
+      subtractMin(column, count, min);
     }
     appendHeader(min, shift, bitCount, section);
     for (int index = 0; shift > 0 && index < count; index++) {
@@ -134,41 +134,31 @@ final class ColumnEncoder {
     return true;
   }
 
-  /** Stores the index of each row's last record in the frame, and returns the row count. */
-  private int findRows(long[] keys, int start, int end) {
-    int rowCount = 0;
-    for (int first = start; first < end && rowCount * MIN_MEAN_ROW_LENGTH <= end - start; ) {
-      first = RecordBatch.findRowEnd(keys, first, end);
-      rowLastIndexes[rowCount++] = first - 1L - start;
-    }
-    return rowCount;
-  }
-
   /** Returns the union of the differences' bits. */
-  private long subtractMin(long[] column, int start, int count, long min) {
+  private long subtractMin(long[] column, int count, long min) {
     long usedBits = 0;
     for (int index = 0; index < count; index++) {
-      residuals[index] = column[start + index] - min;
+      residuals[index] = column[index] - min;
       usedBits |= residuals[index];
     }
     return usedBits;
   }
 
   /** Returns the smallest difference between neighbors, which it subtracts too. */
-  private long subtractPrevious(long[] column, int start, int count) {
+  private long subtractPrevious(long[] column, int count) {
     for (int index = 1; index < count; index++) {
-      residuals[index] = column[start + index] - column[start + index - 1];
+      residuals[index] = column[index] - column[index - 1];
     }
     long step = RecordBatch.findMin(residuals, 1, count, Long.MAX_VALUE);
     if (step != 0) {
-      subtractMin(residuals, 0, count, step);
+      subtractMin(residuals, count, step);
     }
     return step;
   }
 
-  private void encodeDifferences(long[] column, int start, int count) {
+  private void encodeDifferences(long[] column, int count) {
     for (int index = 1; index < count; index++) {
-      long difference = column[start + index] - column[start + index - 1];
+      long difference = column[index] - column[index - 1];
       residuals[index] = (difference << 1) ^ (difference >> 63);
     }
   }

@@ -84,10 +84,6 @@ public final class RecordBatch {
 
   /** Returns the first index after {@code start} with another key, but at most {@code end}. */
   public int findKeyEnd(int start, int end) {
-    return findRowEnd(keys, start, end);
-  }
-
-  static int findRowEnd(long[] keys, int start, int end) {
     long key = keys[start];
     int index = start + 1;
     // One branch tests four keys.
@@ -127,6 +123,11 @@ public final class RecordBatch {
   }
 
   boolean isWeighted() {
+    return hasWeights(weights, count);
+  }
+
+  /** Returns whether one of the first {@code count} weights is not 1. */
+  static boolean hasWeights(long[] weights, int count) {
     long differences = 0;
     for (int index = 0; index < count; index++) {
       differences |= weights[index] ^ RecordSink.UNIT_WEIGHT;

@@ -17,7 +17,7 @@ public final class RecordSorter implements RecordSink, RunSorter, RecordSource {
   private static final int REMOTE_FACTOR = 4;
 
   private final SortContext task;
-  private final long rowMemoryBytes;
+  private final long maxBytes;
   private final long memoryBytes;
   private final boolean sortsValues;
   private final List<SortedRun> runs = new ArrayList<>();
@@ -31,15 +31,15 @@ public final class RecordSorter implements RecordSink, RunSorter, RecordSource {
 
   /** Creates a sorter that uses at most {@code memoryShare} sixteenths of the task's memory. */
   public RecordSorter(SortContext task, int memoryShare) {
-    this(task, memoryShare, /* sortsValues= */ true, /* isScanned= */ true);
+    this(task, memoryShare, true);
   }
 
-  private RecordSorter(SortContext task, int memoryShare, boolean sortsValues, boolean isScanned) {
+  private RecordSorter(SortContext task, int memoryShare, boolean sortsValues) {
     this.sortsValues = sortsValues;
     this.task = task;
-    long maxBytes = task.getMemoryBytes(memoryShare);
+
+    maxBytes = task.getMemoryBytes(memoryShare);
     memoryBytes = Math.min(maxBytes, getUsefulBytes(task));
-    rowMemoryBytes = isScanned ? maxBytes : memoryBytes;
     records =
         new PackedRecords(
             task.getBufferManager(), memoryBytes < maxBytes ? memoryBytes / 2 : memoryBytes);
@@ -54,12 +54,7 @@ public final class RecordSorter implements RecordSink, RunSorter, RecordSource {
 
   /** Creates a sorter that orders only the keys, which is all that the next stage needs. */
   public static RecordSorter createForShuffle(SortContext task, int memoryShare) {
-    return new RecordSorter(task, memoryShare, /* sortsValues= */ false, /* isScanned= */ false);
-  }
-
-  /** Creates a sorter that orders only the keys, for a scan by the same task. */
-  public static RecordSorter createForGrouping(SortContext task, int memoryShare) {
-    return new RecordSorter(task, memoryShare, /* sortsValues= */ false, /* isScanned= */ true);
+    return new RecordSorter(task, memoryShare, false);
   }
 
   @Override
@@ -78,8 +73,8 @@ public final class RecordSorter implements RecordSink, RunSorter, RecordSource {
     if (!isBufferChosen && GroupedRecords.isSuitable(batch)) {
       replaceBuffer(
           sortsValues
-              ? new SortedRows(task.getBufferManager(), batch.isWeighted(), rowMemoryBytes)
-              : new GroupedRecords(task.getBufferManager(), batch.isWeighted(), rowMemoryBytes));
+              ? new SortedRows(task.getBufferManager(), batch.isWeighted(), maxBytes)
+              : new GroupedRecords(task.getBufferManager(), batch.isWeighted(), memoryBytes));
     }
     isBufferChosen = true;
     for (int start = firstIndex; start < endIndex; ) {

@@ -11,9 +11,9 @@ import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.memory.NativeMemory;
 
 /**
- * Codes one frame's values by rows, which are consecutive records with equal keys. A value is its
- * zigzag difference from the successor of the row's last near value, which is the key at first. The
- * differences' byte counts come first, in four bits each, and then their bytes.
+ * Codes one frame's values by rows. A value is its zigzag difference from the successor of the
+ * row's last near value, which is the key at first. The differences' byte counts come first, in
+ * four bits each, and then their bytes.
  */
 final class RowDeltas {
   /** A value with a longer difference, such as a link to another host, predicts nothing. */
@@ -59,17 +59,7 @@ final class RowDeltas {
     return position - count;
   }
 
-  /** Returns whether differences of {@code size} bytes save an eighth of the bit-packed values. */
-  static boolean isCompact(long[] values, int start, int end, int size) {
-    int plainBitCount =
-        BitPacking.countBits(
-            RecordBatch.findMax(values, start, end, Long.MIN_VALUE)
-                - RecordBatch.findMin(values, start, end, Long.MAX_VALUE));
-    return (getLengthBytes(end - start) + size) * Byte.SIZE
-        <= (end - start) * plainBitCount / 8 * 7;
-  }
-
-  /** Adds a result of {@link #encodeRow}. Its key must differ from the previous row's. */
+  /** Adds a result of {@link #encodeRow}. */
   void addRow(long address, int count, int differenceBytes) {
     copyWords(address, lengths, valueCount, count);
     copyWords(address + count, differences, size, differenceBytes);
@@ -77,14 +67,17 @@ final class RowDeltas {
     size += differenceBytes;
   }
 
-  /** Adds the rows from {@code start} up to {@code end}, unless they would not be compact. */
-  boolean tryEncodeValues(long[] keys, long[] values, int start, int end, SectionBuilder scratch) {
-    long address = scratch.reserveBytes(getMaxRowBytes(end - start));
-    for (int first = start, next; first < end; first = next) {
-      next = RecordBatch.findRowEnd(keys, first, end);
-      addRow(address, next - first, encodeRow(keys[first], values, first, next, address));
+  /**
+   * Adds {@code rows}, unless they would not be compact. It writes after the end of {@code
+   * scratch}.
+   */
+  boolean tryEncodeValues(RowBatch rows, SectionBuilder scratch) {
+    long address = scratch.reserveBytes(getMaxRowBytes(rows.count));
+    for (int row = 0, start = 0; row < rows.rowCount; start = rows.ends[row++]) {
+      int end = rows.ends[row];
+      addRow(address, end - start, encodeRow(rows.keys[row], rows.values, start, end, address));
     }
-    if (!isCompact(values, start, end, size)) {
+    if (!isCompact(rows.values, rows.count)) {
       valueCount = 0;
       size = 0;
     }
@@ -114,14 +107,15 @@ final class RowDeltas {
   }
 
   /** Decodes a column without its header, and returns its size. */
-  static int decodeValues(long address, int count, long[] keys, long[] values) {
+  static int decodeValues(long address, RowBatch frame) {
+    long[] values = frame.values;
+    int count = frame.count;
     int size = getLengthBytes(count);
-    long key = ~keys[0];
     long prediction = 0;
-    for (int index = 0; index < count; index++) {
-      if (keys[index] != key) {
-        key = keys[index];
-        prediction = key + 1;
+    for (int index = 0, row = 0, rowEnd = 0; index < count; index++) {
+      if (index == rowEnd) {
+        prediction = frame.keys[row] + 1;
+        rowEnd = frame.ends[row++];
       }
       int length = NativeMemory.getByte(address, index >>> 1) >>> ((index & 1) << 2) & 15;
       long code = NativeMemory.getLongAtOffset(address, size) & BYTE_MASKS[length];
@@ -131,6 +125,15 @@ final class RowDeltas {
       prediction += (difference + 1) & getNearMask(length);
     }
     return size;
+  }
+
+  /** Returns whether the differences save an eighth of the bit-packed values. */
+  private boolean isCompact(long[] values, int count) {
+    int plainBitCount =
+        BitPacking.countBits(
+            RecordBatch.findMax(values, 0, count, Long.MIN_VALUE)
+                - RecordBatch.findMin(values, 0, count, Long.MAX_VALUE));
+    return (getLengthBytes(count) + size) * Byte.SIZE <= count * plainBitCount / 8 * 7;
   }
 
   /** Copies up to seven more bytes than {@code byteCount}. */

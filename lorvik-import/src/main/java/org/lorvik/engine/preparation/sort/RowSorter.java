@@ -2,6 +2,7 @@ package org.lorvik.engine.preparation.sort;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -29,7 +30,11 @@ final class RowSorter implements RunSorter {
   private final long maxRowBytes;
   private final int frameCapacity;
   private final RecordBuffer entries;
-  private final RowFrame frame = new RowFrame();
+
+  // The frame that is being written, and its values.
+  private final RowBatch frame = new RowBatch(PackedColumn.MAX_VALUE_COUNT);
+  private final RowDeltas deltas = new RowDeltas();
+
   private final List<SortedRun> runs = new ArrayList<>();
   private NativeBuffer rows;
   private int usedBytes;
@@ -50,9 +55,9 @@ final class RowSorter implements RunSorter {
   /** Returns whether records that start with {@code batch} are likely to have such rows. */
   static boolean isSuitable(SortContext task, RecordBatch batch) {
     try (SectionBuilder scratch = new SectionBuilder(task.getBufferManager())) {
-      int count = Math.min(batch.count, PackedColumn.MAX_VALUE_COUNT);
-      return GroupedRecords.isSuitable(batch)
-          && new RowDeltas().tryEncodeValues(batch.keys, batch.values, 0, count, scratch);
+      RowBatch rows = new RowBatch(PackedColumn.MAX_VALUE_COUNT);
+      rows.setRecords(batch, 0, Math.min(batch.count, PackedColumn.MAX_VALUE_COUNT), false);
+      return GroupedRecords.isSuitable(batch) && new RowDeltas().tryEncodeValues(rows, scratch);
     }
   }
 
@@ -117,7 +122,7 @@ final class RowSorter implements RunSorter {
       for (int first = 0; first < entries.getCount(); first += PREFETCH_COUNT) {
         writeRecords(first, Math.min(entries.getCount(), first + PREFETCH_COUNT), writer);
       }
-      frame.flushRows(writer);
+      flushFrame(writer);
       runs.add(writer.commitRun());
     }
     entries.clearRecords();
@@ -127,19 +132,38 @@ final class RowSorter implements RunSorter {
   private void writeRecords(int firstEntry, int endEntry, RunWriter writer) throws IOException {
     prefetchRows(firstEntry, endEntry);
     for (int index = firstEntry; index < endEntry; index++) {
-      long key = entries.getKey(index);
       long entry = entries.getValue(index);
       int count = (int) entry & COUNT_MASK;
-      if (!frame.canAddRow(key, count, frameCapacity)) {
-        frame.flushRows(writer);
+      if (frame.count + count > frameCapacity) {
+        flushFrame(writer);
       }
-      frame.addRow(
-          key,
-          rows.getAddress() + (entry >>> OFFSET_SHIFT),
-          count,
-          (int) entry >>> SIZE_SHIFT,
-          (entry & WEIGHTED_FLAG) != 0);
+      long address = rows.getAddress() + (entry >>> OFFSET_SHIFT);
+      int size = (int) entry >>> SIZE_SHIFT;
+      deltas.addRow(address, count, size);
+      if ((entry & WEIGHTED_FLAG) != 0) {
+        copyWeights(address + count + size, count);
+      }
+      frame.count += count;
+      frame.keys[frame.rowCount] = entries.getKey(index);
+      frame.ends[frame.rowCount++] = frame.count;
     }
+  }
+
+  private void copyWeights(long address, int count) {
+    if (!frame.isWeighted) {
+      frame.setWeighted(true);
+      Arrays.fill(frame.weights, RecordSink.UNIT_WEIGHT);
+    }
+    for (int index = 0; index < count; index++) {
+      frame.weights[frame.count + index] = NativeMemory.getLong(address, index);
+    }
+  }
+
+  private void flushFrame(RunWriter writer) throws IOException {
+    writer.addFrame(frame, deltas);
+    frame.rowCount = 0;
+    frame.count = 0;
+    frame.isWeighted = false;
   }
 
   /** Loads the start of each row, so that their cache misses overlap. */

@@ -20,18 +20,15 @@ final class RunCursor implements AutoCloseable {
   private final long[] offsets;
   private final int[] checksums;
   private final NativeBuffer window;
-  private final PackedColumn keys = new PackedColumn();
-  private final PackedColumn values = new PackedColumn();
-  private final PackedColumn weights = new PackedColumn();
-  private final PackedColumn[] columns = {keys, values, weights};
   private int nextBlock;
   private int windowEndBlock;
   private long frameEndAddress;
   private long blockEndAddress;
-  private int frameRecordCount;
+  private RowBatch frame = new RowBatch(0);
+
+  // The next record of the frame, and its row.
   private int position;
-  // The key at the position, if that is within the frame.
-  private long key;
+  private int row;
 
   /** Selects the blocks that may hold keys in a range. Call {@link #seekKey} first. */
   RunCursor(
@@ -77,47 +74,51 @@ final class RunCursor implements AutoCloseable {
   }
 
   static int compareRecords(RunCursor left, RunCursor right) {
-    if (left.key != right.key) {
-      return Long.compare(left.key, right.key);
+    int order = Long.compare(left.frame.keys[left.row], right.frame.keys[right.row]);
+    if (order == 0) {
+      order = Long.compare(left.frame.values[left.position], right.frame.values[right.position]);
     }
-    int order =
-        Long.compare(left.values.getValue(left.position), right.values.getValue(right.position));
     return order != 0
         ? order
-        : Long.compare(
-            left.weights.getValue(left.position), right.weights.getValue(right.position));
+        : Long.compare(left.frame.getWeight(left.position), right.frame.getWeight(right.position));
   }
 
   /** Moves to the first record whose key is at least {@code minKey}. */
   void seekKey(long minKey) throws IOException {
-    moveToPosition(0);
-    while (position < frameRecordCount && key < minKey) {
-      moveToPosition(findEndPosition(minKey - 1, frameRecordCount));
+    moveToRecord(0, 0);
+    while (position < frame.count && frame.keys[row] < minKey) {
+      int endRow = findEndRow(minKey - 1);
+      moveToRecord(endRow, frame.ends[endRow - 1]);
     }
   }
 
   boolean hasRecordUpTo(long maxKey) {
-    return position < frameRecordCount && key <= maxKey;
+    return position < frame.count && frame.keys[row] <= maxKey;
   }
 
   /** Moves the current record to {@code batch}. */
   void transferRecord(RecordBatch batch, BatchSink sink) throws IOException {
-    batch.addRecord(key, values.getValue(position), weights.getValue(position), sink);
-    moveToPosition(position + 1);
+    batch.addRecord(frame.keys[row], frame.values[position], frame.getWeight(position), sink);
+    moveToRecord(position + 1 == frame.ends[row] ? row + 1 : row, position + 1);
   }
 
-  /** Moves the current record, and some later ones up to {@code maxKey}, to {@code batch}. */
+  /**
+   * Appends the frame's remaining records up to {@code maxKey} to {@code batch}, which has room for
+   * a frame.
+   */
   void transferRecords(long maxKey, RecordBatch batch) throws IOException {
-    int start = batch.count;
-    int endPosition =
-        findEndPosition(
-            maxKey, Math.min(frameRecordCount, position + RecordBatch.CAPACITY - start));
-    batch.count += endPosition - position;
-    long[][] targets = {batch.keys, batch.values, batch.weights};
-    for (int column = 0; column < columns.length; column++) {
-      columns[column].getValues(position, targets[column], start, batch.count);
-    }
-    moveToPosition(endPosition);
+    int endRow = findEndRow(maxKey);
+    frame.appendRecords(row, position, frame.ends[endRow - 1], batch);
+    moveToRecord(endRow, frame.ends[endRow - 1]);
+  }
+
+  /**
+   * Replaces the contents of {@code rows} by the frame's remaining records up to {@code maxKey}.
+   */
+  void transferRows(long maxKey, RowBatch rows) throws IOException {
+    int endRow = findEndRow(maxKey);
+    rows.setRows(frame, row, endRow, position, frame.ends[endRow - 1]);
+    moveToRecord(endRow, frame.ends[endRow - 1]);
   }
 
   @Override
@@ -125,11 +126,11 @@ final class RunCursor implements AutoCloseable {
     window.close();
   }
 
-  /** Returns the first position with a key above {@code maxKey}, but at most {@code limit}. */
-  private int findEndPosition(long maxKey, int limit) {
-    int low = position + 1;
-    for (int high = limit, middle = limit - 1; low < high; middle = (low + high) >>> 1) {
-      if (keys.getValue(middle) <= maxKey) {
+  /** Returns the frame's first later row with a key above {@code maxKey}, or its row count. */
+  private int findEndRow(long maxKey) {
+    int low = row + 1;
+    for (int high = frame.rowCount, middle = high - 1; low < high; middle = (low + high) >>> 1) {
+      if (frame.keys[middle] <= maxKey) {
         low = middle + 1;
       } else {
         high = middle;
@@ -138,23 +139,26 @@ final class RunCursor implements AutoCloseable {
     return low;
   }
 
-  private void moveToPosition(int newPosition) throws IOException {
+  private void moveToRecord(int newRow, int newPosition) throws IOException {
+    row = newRow;
     position = newPosition;
-    if (position == frameRecordCount) {
-      if (frameEndAddress == blockEndAddress && !startNextBlock()) {
-        return;
-      }
-      position = 0;
-      frameRecordCount = NativeMemory.getUnsignedShort(frameEndAddress, 0);
-      frameEndAddress += Character.BYTES;
-      for (PackedColumn column : columns) {
-        frameEndAddress = column.decodeColumn(frameEndAddress, frameRecordCount, keys);
-      }
-      if (run.getValueBase() != 0) {
-        values.addToValues(frameRecordCount, run.getValueBase());
-      }
+    if (position == frame.count && (frameEndAddress != blockEndAddress || startNextBlock())) {
+      readFrame();
     }
-    key = keys.getValue(position);
+  }
+
+  private void readFrame() {
+    int count = NativeMemory.getUnsignedShort(frameEndAddress, 0);
+    if (count > frame.values.length) {
+      frame = new RowBatch(Math.min(2 * count, PackedColumn.MAX_VALUE_COUNT));
+    }
+    frame.count = count;
+    frameEndAddress = PackedColumn.decodeFrame(frameEndAddress + Character.BYTES, frame);
+    if (run.getValueBase() != 0) {
+      PackedColumn.addBase(frame.values, count, run.getValueBase(), 0);
+    }
+    row = 0;
+    position = 0;
   }
 
   private boolean startNextBlock() throws IOException {

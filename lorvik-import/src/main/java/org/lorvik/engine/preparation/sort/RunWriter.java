@@ -25,7 +25,7 @@ import org.lorvik.storage.StorageOutput;
  *
  * <p>A run whose records are not sorted can only be read whole.
  */
-public final class RunWriter implements BatchSink, AutoCloseable {
+public final class RunWriter implements BatchSink, RowSink, AutoCloseable {
   static final long INDEX_ENTRY_BYTES = 3 * Long.BYTES;
 
   private static final int MAX_BLOCK_BYTES = 16 << 10;
@@ -40,6 +40,7 @@ public final class RunWriter implements BatchSink, AutoCloseable {
   private final boolean isShuffled;
   private final SortedRun.Builder run = SortedRun.newBuilder().setMinKey(Long.MAX_VALUE);
   private final ColumnEncoder[] encoders = new ColumnEncoder[3];
+  private final RowBatch frame = new RowBatch(PackedColumn.MAX_VALUE_COUNT);
   private boolean isBlockStarted;
 
   /** Starts a run whose blocks suit a sort buffer of {@code memoryBytes}. */
@@ -58,7 +59,9 @@ public final class RunWriter implements BatchSink, AutoCloseable {
     index = new SectionBuilder(task.getBufferManager());
   }
 
-  /** Starts a run that normally crosses no network, so that its values are only bit-packed. */
+  /**
+   * Starts a run that normally crosses no network, so that its values are only bit-packed from 0.
+   */
   public static RunWriter createForLocalReader(SortContext task, long memoryBytes)
       throws IOException {
     return new RunWriter(task, memoryBytes, /* isShuffled= */ false);
@@ -118,41 +121,47 @@ public final class RunWriter implements BatchSink, AutoCloseable {
   public void addBatch(RecordBatch batch) throws IOException {
     boolean isWeighted = batch.isWeighted();
     for (int start = 0; start < batch.count; start += frameCapacity) {
-      int end = Math.min(batch.count, start + frameCapacity);
-      startFrame(batch.keys[start], batch.keys[end - 1], end - start);
-      encoders[0].appendKeys(batch.keys, start, end, block);
-      if (isShuffled) {
-        encoders[1].appendValues(batch.keys, batch.values, start, end, block);
-      } else {
-        encoders[1].appendColumn(batch.values, start, end, block);
-      }
-      finishFrame(isWeighted ? batch.weights : null, start, end);
+      frame.setRecords(batch, start, Math.min(batch.count, start + frameCapacity), isWeighted);
+      addFrame(frame, null);
     }
   }
 
-  void addFrame(RowFrame frame) throws IOException {
-    startFrame(frame.keys[0], frame.keys[frame.rowCount - 1], frame.recordCount);
-    encoders[0].appendRowKeys(frame.keys, frame.lastIndexes, frame.rowCount, block);
-    frame.deltas.appendColumn(block);
-    finishFrame(frame.isWeighted ? frame.weights : null, 0, frame.recordCount);
+  /** Leaves {@code rows} unchanged. */
+  @Override
+  public void addRows(RowBatch rows) throws IOException {
+    if (rows.count <= frameCapacity) {
+      addFrame(rows, null);
+      return;
+    }
+    for (int start = 0, row = 0; start < rows.count; start += frameCapacity) {
+      int end = Math.min(rows.count, start + frameCapacity);
+      row = rows.findRow(row, start);
+      frame.setRows(rows, row, rows.findRow(row, end - 1) + 1, start, end);
+      addFrame(frame, null);
+    }
   }
 
-  private void startFrame(long firstKey, long lastKey, int recordCount) {
-    run.setMinKey(Math.min(run.getMinKey(), firstKey)).setMaxKey(lastKey);
+  /** Writes {@code rows} as one frame. {@code encodedValues}, if any, replace their values. */
+  void addFrame(RowBatch rows, @Nullable RowDeltas encodedValues) throws IOException {
+    run.setMinKey(Math.min(run.getMinKey(), rows.keys[0])).setMaxKey(rows.keys[rows.rowCount - 1]);
     if (!isBlockStarted) {
       isBlockStarted = true;
-      index.appendBytes(firstKey, Long.BYTES);
+      index.appendBytes(rows.keys[0], Long.BYTES);
     }
-    block.appendBytes(recordCount, Character.BYTES);
-  }
-
-  /** Appends {@code weights[start, end)}, which are all 1 if it is null. */
-  private void finishFrame(long @Nullable [] weights, int start, int end) throws IOException {
-    if (weights == null) {
-      ColumnEncoder.appendHeader(RecordSink.UNIT_WEIGHT, 0, 0, block);
+    block.appendBytes(rows.count, Character.BYTES);
+    encoders[0].appendKeys(rows, block);
+    if (encodedValues != null) {
+      encodedValues.appendColumn(block);
+    } else if (isShuffled) {
+      encoders[1].appendValues(rows, block);
     } else {
-      run.setWeighted(true);
-      encoders[2].appendColumn(weights, start, end, block);
+      ColumnEncoder.appendUnsignedValues(rows, block);
+    }
+    if (rows.isWeighted) {
+      run.setWeighted(run.getWeighted() || RecordBatch.hasWeights(rows.weights, rows.count));
+      encoders[2].appendColumn(rows.weights, rows.count, block);
+    } else {
+      ColumnEncoder.appendHeader(RecordSink.UNIT_WEIGHT, 0, 0, block);
     }
     if (block.getSize() >= blockBytes) {
       finishBlock();

@@ -16,6 +16,7 @@ public final class ShuffleReader implements AutoCloseable {
   private final long[] firstKeys;
   private final Map<Integer, RunCursor> cursors = new TreeMap<>();
   private final RecordBatch batch = new RecordBatch();
+  private final RowBatch rows = new RowBatch(PackedColumn.MAX_VALUE_COUNT);
 
   /**
    * Opens the runs for the partitions from {@code first} up to {@code end}.
@@ -80,12 +81,26 @@ public final class ShuffleReader implements AutoCloseable {
     for (RunCursor cursor : cursors.values()) {
       while (cursor.hasRecordUpTo(maxKey)) {
         cursor.transferRecords(maxKey, batch);
-        if (batch.count > RecordBatch.CAPACITY / 2) {
+        if (batch.count > RecordBatch.CAPACITY - PackedColumn.MAX_VALUE_COUNT) {
           batch.flushRecords(sink);
         }
       }
     }
     batch.flushRecords(sink);
+  }
+
+  /** Like {@link #readBatches}. Each batch is a part of one that a {@link RunWriter} received. */
+  public void readRows(int partition, RowSink sink) throws IOException {
+    if (isEmpty(partition, partition + 1)) {
+      return;
+    }
+    long maxKey = getMaxKey(partition + 1);
+    for (RunCursor cursor : cursors.values()) {
+      while (cursor.hasRecordUpTo(maxKey)) {
+        cursor.transferRows(maxKey, rows);
+        sink.addRows(rows);
+      }
+    }
   }
 
   /** Reads all remaining records in sorted order. */

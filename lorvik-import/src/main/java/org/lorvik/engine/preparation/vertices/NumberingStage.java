@@ -8,6 +8,7 @@ import org.lorvik.engine.preparation.ids.ChunkReader;
 import org.lorvik.engine.preparation.read.EdgeShuffle;
 import org.lorvik.engine.preparation.read.InputStage;
 import org.lorvik.engine.preparation.read.PartitionSampler;
+import org.lorvik.engine.preparation.sort.RowSink;
 import org.lorvik.engine.preparation.task.NextStep;
 import org.lorvik.engine.preparation.task.PreparationStage;
 import org.lorvik.engine.preparation.task.PreparationTask;
@@ -45,7 +46,8 @@ public final class NumberingStage implements PreparationStage {
 
     try (PartitionSampler sampler = new PartitionSampler(task);
         EdgeShuffle edges = new EdgeShuffle(task, sampler)) {
-      ChunkReader.scanChunks(task, task.getFirstItem(), task.getEndItem(), edges);
+      ChunkReader.scanChunks(
+          task, task.getFirstItem(), task.getEndItem(), RowSink.expandRows(edges));
       edges.finishRuns(result);
       sampler.finishDenseSamples(task.getStringIdCount(), result);
       return result.build();
