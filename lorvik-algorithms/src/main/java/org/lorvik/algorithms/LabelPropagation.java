@@ -25,6 +25,7 @@ public final class LabelPropagation implements VertexProgram {
     iterationCount = ParameterChecks.readIterationCount(parameters, DEFAULT_ITERATION_COUNT);
     label = schema.addVertexIdProperty("label");
     votes = schema.addLabelChannel("votes", Direction.BOTH, label);
+    schema.omitEdgeLists();
     changedVertexCount = schema.addLongAggregator("changed_vertex_count", Combiner.SUM);
   }
 

@@ -21,7 +21,6 @@ import org.lorvik.engine.preparation.chunk.ChunkStage;
 import org.lorvik.engine.preparation.chunk.StringInputStage;
 import org.lorvik.engine.preparation.generate.GenerateStage;
 import org.lorvik.engine.preparation.layout.ExportStage;
-import org.lorvik.engine.preparation.layout.HubStage;
 import org.lorvik.engine.preparation.layout.RowStage;
 import org.lorvik.engine.preparation.layout.TransposeStage;
 import org.lorvik.engine.preparation.merge.MergeStage;
@@ -165,9 +164,11 @@ public final class GraphPreparation implements StageRunner {
     boolean hasNewRuns =
         state.getPhase() != PreparationPhase.MERGE_RUNS
             && (results.getEdgeRunsCount() > 0 || (hasChunks && results.getIdRunsCount() > 0));
-    // Only the positions of ids reach a clustering step through a shuffle.
+    // Only the positions of ids reach a clustering step through a shuffle. A stage that is repeated
+    // with its hubs reads no new run.
     return hasNewRuns
             && next instanceof NextStep.RunStage(var readerState)
+            && readerState.getHubPartitionsCount() == state.getHubPartitionsCount()
             && (readerState.getPhase() != PreparationPhase.CLUSTER_VERTICES
                 || state.getPhase() == PreparationPhase.COLLECT_VERTICES)
         ? new NextStep.RunStage(MergeStage.insertMerge(planner, readerState))
@@ -201,7 +202,7 @@ public final class GraphPreparation implements StageRunner {
   /** Returns whether the tasks are the first ones of their partitions, and read no local file. */
   private static boolean followsPlacement(PreparationState state) {
     return switch (state.getPhase()) {
-      case BUILD_CHUNKS, TRANSPOSE_EDGES, FIND_HUBS, BUILD_EXPORTS -> true;
+      case BUILD_CHUNKS, TRANSPOSE_EDGES, BUILD_EXPORTS -> true;
       case WRITE_ADJACENCY -> state.getInputChunksCount() == 0;
       default -> false;
     };
@@ -220,7 +221,6 @@ public final class GraphPreparation implements StageRunner {
               BUILD_STRING_CHUNKS,
               WRITE_ADJACENCY,
               TRANSPOSE_EDGES,
-              FIND_HUBS,
               BUILD_EXPORTS,
               BUILD_ROWS ->
               tasks;
@@ -260,7 +260,6 @@ public final class GraphPreparation implements StageRunner {
       case NUMBER_EDGES -> new NumberingStage();
       case WRITE_ADJACENCY -> new AdjacencyStage();
       case TRANSPOSE_EDGES -> new TransposeStage();
-      case FIND_HUBS -> new HubStage();
       case BUILD_EXPORTS -> new ExportStage();
       case BUILD_ROWS -> new RowStage();
       case READ_TABLE -> new TableInputStage();

@@ -91,10 +91,7 @@ final class LayoutPlanner {
     for (LayoutKey requiredKey : requirements.getLayoutsList()) {
       LayoutKey key = graph.normalizeKey(requiredKey);
       if (!findManifest(StoredGraph.getLayoutName(key))) {
-        return planStage(
-            key.getCounted() ? PreparationPhase.FIND_HUBS : PreparationPhase.BUILD_EXPORTS,
-            StoredGraph.getLayoutName(key),
-            key);
+        return planStage(PreparationPhase.BUILD_EXPORTS, StoredGraph.getLayoutName(key), key);
       }
     }
     PreparedGraph preparedGraph = PreparedGraphs.describeGraph(planner, descriptor.build());

@@ -381,8 +381,9 @@ class GraphPreparationTest {
         .isEqualTo(1);
   }
 
-  @Test
-  void onlyAHubReceivesCountsAndLabelsNeedNoInEdges() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void onlyAHubReceivesCountsAndLabelsNeedNoInEdges(boolean isStored) throws IOException {
     String text =
         IntStream.range(0, 900)
             .mapToObj(id -> id + " 0\n" + id + " " + (id + 150) / 10 * 10 % 900 + "\n")
@@ -390,12 +391,18 @@ class GraphPreparationTest {
     LayoutKey key =
         LayoutKey.newBuilder().setDirection(EdgeDirection.BOTH).setCounted(true).build();
 
+    InputSpec input = cluster.writeInput(text).toBuilder().setPartitionCount(9).build();
+
     PreparedGraph graph =
         cluster.prepareGraph(
-            cluster.importGraph(cluster.writeInput(text).toBuilder().setPartitionCount(9).build()),
-            GraphRequirements.newBuilder().addLayouts(key).setHasOnlyLabelModes(true).build());
+            isStored ? cluster.importGraph(input) : input,
+            GraphRequirements.newBuilder()
+                .addLayouts(key)
+                .setHasOnlyLabelModes(true)
+                .setOmitsEdgeLists(true)
+                .build());
 
-    assertThat(cluster.listFiles("mem:/graph/layouts/in-edges")).isEmpty();
+    assertThat(cluster.listFiles("mem:/")).noneMatch(location -> location.contains("in-edges"));
     try (PartitionLayout layout = cluster.openGraph(graph).loadLayout(4, key)) {
       assertThat(layout.getCountedRows().getRowCount()).isEqualTo(1);
     }

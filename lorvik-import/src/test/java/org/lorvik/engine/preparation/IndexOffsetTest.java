@@ -38,8 +38,9 @@ class IndexOffsetTest {
   private static final LayoutKey KEY = LayoutKey.newBuilder().setCombined(true).build();
 
   @ParameterizedTest
-  @CsvSource({"65536, true", "1048576, false"})
-  void indexesPass32Bits(long taskMemoryBytes, boolean hasExportStage) throws IOException {
+  @CsvSource({"65536, true, false", "1048576, false, false", "1048576, false, true"})
+  void indexesPass32Bits(long taskMemoryBytes, boolean hasExportStage, boolean omitsEdgeLists)
+      throws IOException {
     Random random = new Random(1);
     TestCluster cluster = new TestCluster();
     String text =
@@ -54,25 +55,39 @@ class IndexOffsetTest {
     cluster.stageListener = stage -> stageNames.add(stage.getName());
     cluster.runner = new OffsetRunner(cluster.runner, taskMemoryBytes);
 
-    StoredGraph actual = cluster.openGraph(cluster.prepareGraph(input, requirements));
+    StoredGraph actual =
+        cluster.openGraph(
+            cluster.prepareGraph(
+                input, requirements.toBuilder().setOmitsEdgeLists(omitsEdgeLists).build()));
 
     assertThat(stageNames.contains("build exports")).isEqualTo(hasExportStage);
     assertThat(actual.getVertexCount()).isEqualTo(OFFSET + expected.getVertexCount());
     for (int partition = 0; partition < expected.getPartitionCount(); partition++) {
-      assertThat(listIndexes(actual, ADDED_PARTITION_COUNT + partition))
-          .containsExactly(
-              LongStream.of(listIndexes(expected, partition)).map(each -> OFFSET + each).toArray());
+      int added = ADDED_PARTITION_COUNT + partition;
+      assertThat(listGhosts(actual, added))
+          .containsExactly(addOffset(listGhosts(expected, partition)));
+      if (!omitsEdgeLists) {
+        assertThat(listTargets(actual, added))
+            .containsExactly(addOffset(listTargets(expected, partition)));
+      }
     }
   }
 
-  /** Returns a partition's targets and then its ghosts' slots. */
-  private static long[] listIndexes(StoredGraph graph, int partition) throws IOException {
+  private static long[] addOffset(long[] indexes) {
+    return LongStream.of(indexes).map(index -> OFFSET + index).toArray();
+  }
+
+  private static long[] listGhosts(StoredGraph graph, int partition) throws IOException {
+    try (GhostSection ghosts = graph.loadGhosts(partition, KEY)) {
+      return ghosts.decodeSlots();
+    }
+  }
+
+  private static long[] listTargets(StoredGraph graph, int partition) throws IOException {
     int vertexCount = graph.getAdjacencyTable(EdgeDirection.OUT).getVertexCount(partition);
-    try (Adjacency edges = graph.loadAdjacency(partition, EdgeDirection.OUT, false);
-        GhostSection ghosts = graph.loadGhosts(partition, KEY)) {
-      return LongStream.concat(
-              IntStream.range(0, edges.getFirstEdge(vertexCount)).mapToLong(edges::getTarget),
-              LongStream.of(ghosts.decodeSlots()))
+    try (Adjacency edges = graph.loadAdjacency(partition, EdgeDirection.OUT, false)) {
+      return IntStream.range(0, edges.getFirstEdge(vertexCount))
+          .mapToLong(edges::getTarget)
           .toArray();
     }
   }

@@ -35,10 +35,9 @@ class OmittedEdgeListsTest {
             .setPartitionCount(random.nextInt(1, 9))
             .putOptions("drop_duplicate_edges", Boolean.toString(dropsDuplicates))
             .build();
-    GraphRequirements requirements =
-        TestCluster.requireLayouts(
-            List.of(
-                KEY.toBuilder().setCombined(random.nextBoolean()).setWeighted(isWeighted).build()));
+    LayoutKey key =
+        KEY.toBuilder().setCombined(random.nextBoolean()).setWeighted(isWeighted).build();
+    GraphRequirements requirements = TestCluster.requireLayouts(List.of(key));
     PreparedGraph stored = cluster.prepareGraph(cluster.importGraph(input), requirements);
     Map<String, ByteString> expected = cluster.readSections(stored);
 

@@ -3,11 +3,13 @@ package org.lorvik.engine.preparation.adjacency;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.preparation.ids.ChunkReader;
 import org.lorvik.engine.preparation.ids.IdBitmap;
 import org.lorvik.engine.preparation.layout.ExportWriter;
+import org.lorvik.engine.preparation.layout.HubSampler;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.preparation.task.DropSummary;
 import org.lorvik.engine.preparation.task.EdgeFilter;
@@ -69,6 +71,10 @@ public final class AdjacencyStage implements PreparationStage {
   @Override
   public NextStep finishStage(PreparationTask planner, PreparationResult results)
       throws IOException {
+    Optional<NextStep> repetition = HubSampler.planRepetition(planner, results);
+    if (repetition.isPresent()) {
+      return repetition.get();
+    }
     PreparationState.Builder state = planner.getState().toBuilder();
     if (!state.hasGraph()) {
       DroppedInput.Builder routed =

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.preparation.layout.PartitionEdges;
 import org.lorvik.engine.preparation.task.Manifests;
 import org.lorvik.engine.preparation.task.NextStep;
 import org.lorvik.engine.preparation.task.PreparationTask;
@@ -44,7 +45,7 @@ public final class FusedExports {
         <= context.taskMemoryBytes() / MIN_BYTES_PER_EDGE) {
       context.requirements().getLayoutsList().stream()
           .map(key -> StoredGraph.normalizeKey(properties, key))
-          .filter(key -> key.getDirection() == EdgeDirection.OUT && !key.getCounted())
+          .filter(key -> PartitionEdges.getDirection(key) == EdgeDirection.OUT)
           .findFirst()
           .ifPresent(state::setLayoutKey);
     }
@@ -52,6 +53,7 @@ public final class FusedExports {
     if (state.hasLayoutKey()
         && requirements.getOmitsEdgeLists()
         && requirements.getEdgeListsCount() == 0
+        && (!state.getLayoutKey().getCounted() || requirements.getHasOnlyLabelModes())
         && requirements.getLayoutsCount() == 1) {
       state.getManifestBuilder().getPropertiesBuilder().setOmitsEdgeLists(true);
     }

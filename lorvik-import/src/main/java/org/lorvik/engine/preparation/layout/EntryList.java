@@ -52,27 +52,6 @@ final class EntryList implements AutoCloseable {
   }
 
   /**
-   * Replaces the contents of {@code others} by the entries whose values are outside {@code
-   * [firstValue, endValue)}, and removes those here. Neither list has weights.
-   */
-  void moveOutsideEntries(long firstValue, long endValue, EntryList others) {
-    others.setCount(0);
-    others.setCount(count);
-    Columns inside = getColumns();
-    Columns outside = others.getColumns();
-    int outsideCount = 0;
-    for (int index = 0, end = count; index < end; index++) {
-      int row = inside.getRow(index);
-      long value = inside.getValue(index);
-      inside.setEntry(index - outsideCount, row, value, RecordSink.UNIT_WEIGHT);
-      outside.setEntry(outsideCount, row, value, RecordSink.UNIT_WEIGHT);
-      outsideCount += (int) (((value - firstValue) | (endValue - 1 - value)) >>> 63);
-    }
-    others.setCount(outsideCount);
-    count -= outsideCount;
-  }
-
-  /**
    * Returns the entries, which are valid until the list grows. The JIT compiler reads a field again
    * after each off-heap access, but keeps the fields of this new record in registers.
    */

@@ -20,19 +20,16 @@ final class EntrySorter implements AutoCloseable {
     scratch = new EntryList(manager, isWeighted);
   }
 
-  /**
-   * Adds the sorted {@code others} to the sorted entries from {@code start} on. Neither has
-   * weights.
-   */
-  static void mergeEntries(EntryList entries, int start, EntryList others) {
+  /** Adds the sorted {@code others} to the sorted entries. Neither has weights. */
+  static void mergeEntries(EntryList entries, EntryList others) {
     int left = entries.getCount() - 1;
     int right = others.getCount() - 1;
     entries.setCount((long) entries.getCount() + others.getCount());
     EntryList.Columns target = entries.getColumns();
     EntryList.Columns source = others.getColumns();
     while (right >= 0) {
-      long leftValue = left < start ? -1 : target.getValue(left);
-      int leftRow = left < start ? 0 : target.getRow(left);
+      long leftValue = left < 0 ? -1 : target.getValue(left);
+      int leftRow = left < 0 ? 0 : target.getRow(left);
       long rightValue = source.getValue(right);
       int rightRow = source.getRow(right);
       int leftMask = (int) ((rightValue - leftValue) >> 63);
@@ -43,13 +40,13 @@ final class EntrySorter implements AutoCloseable {
     }
   }
 
-  /** Sorts the entries from {@code start} on, whose values are not negative. */
-  void sortEntries(EntryList entries, int start) {
-    if (entries.getCount() - start > 1) {
+  /** Sorts the entries, whose values are not negative. */
+  void sortEntries(EntryList entries) {
+    if (entries.getCount() > 1) {
       if (entries.isWeighted()) {
-        sortColumn(entries, start, /* isByWeight= */ true);
+        sortColumn(entries, /* isByWeight= */ true);
       }
-      sortColumn(entries, start, /* isByWeight= */ false);
+      sortColumn(entries, /* isByWeight= */ false);
     }
   }
 
@@ -93,11 +90,11 @@ final class EntrySorter implements AutoCloseable {
     }
   }
 
-  private void sortColumn(EntryList entries, int start, boolean isByWeight) {
-    int count = entries.getCount() - start;
+  private void sortColumn(EntryList entries, boolean isByWeight) {
+    int count = entries.getCount();
     scratch.setCount(0);
     scratch.setCount(count);
-    EntryList.Columns[] buffers = {entries.getColumns().skipEntries(start), scratch.getColumns()};
+    EntryList.Columns[] buffers = {entries.getColumns(), scratch.getColumns()};
     int keyBits = BitPacking.countBits(findVaryingBits(buffers[0], count, isByWeight));
     int maxDigitBits = Math.clamp(BitPacking.countBits(count), MIN_DIGIT_BITS, MAX_DIGIT_BITS);
     int passCount = Math.ceilDiv(keyBits, maxDigitBits);

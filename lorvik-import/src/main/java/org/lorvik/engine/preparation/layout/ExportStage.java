@@ -41,6 +41,6 @@ public final class ExportStage implements PreparationStage {
             .createNextState(PreparationPhase.BUILD_ROWS, results.getEdgeRunsList())
             .addAllRetainedEdgeRuns(results.getRetainedEdgeRunsList());
     Manifests.addColumns(state.getManifestBuilder(), results.getColumnsList());
-    return new NextStep.RunStage(state);
+    return HubSampler.planRepetition(planner, results).orElse(new NextStep.RunStage(state));
   }
 }

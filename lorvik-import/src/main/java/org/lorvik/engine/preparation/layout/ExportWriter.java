@@ -31,6 +31,8 @@ public final class ExportWriter implements RowSink, AutoCloseable {
   private final PreparationTask task;
   private final EdgeSplitter splitter = new EdgeSplitter();
   private final EntrySorter sorter;
+  private final @Nullable HubSampler hubSampler;
+  private long partitionEdgeCount;
   private int partition;
   private @Nullable RunWriter retainedEdges;
   private long nextSlot;
@@ -52,6 +54,10 @@ public final class ExportWriter implements RowSink, AutoCloseable {
             task.getBufferManager(),
             key,
             key.getCounted() ? new HubTargets(firstIndexes, state.getHubPartitionsList()) : null);
+    hubSampler =
+        key.getCounted() && state.getHubPartitionsCount() == 0
+            ? new HubSampler(state, firstIndexes)
+            : null;
     references =
         new PartitionShuffle(task, firstIndexes, key.getWeighted(), edgeCount, memoryShare);
     try {
@@ -80,6 +86,7 @@ public final class ExportWriter implements RowSink, AutoCloseable {
    */
   @Override
   public void addRows(RowBatch rows) throws IOException {
+    partitionEdgeCount += rows.count;
     splitter.splitRows(rows, firstIndexes[partition], firstIndexes[partition + 1], remoteEdges);
     RowBatch retained =
         PartitionEdges.isMirrored(task.getState().getLayoutKey()) ? rows : splitter.localRows;
@@ -95,6 +102,10 @@ public final class ExportWriter implements RowSink, AutoCloseable {
   public void finishPartition() throws IOException {
     int vertexCount = (int) (firstIndexes[partition + 1] - firstIndexes[partition]);
     sorter.sortByRow(remoteEdges, vertexCount);
+    if (hubSampler != null) {
+      hubSampler.addPartition(partition, partitionEdgeCount, remoteEdges);
+    }
+    partitionEdgeCount = 0;
     long slotCount = builder.buildExports(remoteEdges, vertexCount, section, nextSlot, references);
     writer.writePackedSection(section, SectionKind.EXPORTS, partition, slotCount);
     partition++;
@@ -109,7 +120,7 @@ public final class ExportWriter implements RowSink, AutoCloseable {
     if (retainedEdges != null) {
       result.addRetainedEdgeRuns(retainedEdges.commitRun());
     }
-    return result.build();
+    return (hubSampler == null ? result : result.mergeFrom(hubSampler.getSamples())).build();
   }
 
   @Override

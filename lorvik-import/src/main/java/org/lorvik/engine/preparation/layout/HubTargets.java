@@ -6,7 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * The vertices that may receive counted partials: those of the partitions that {@link HubStage}
+ * The vertices that may receive counted partials: those of the partitions that {@link HubSampler}
  * chose.
  */
 final class HubTargets {

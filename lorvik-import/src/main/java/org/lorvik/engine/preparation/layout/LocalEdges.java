@@ -1,18 +1,19 @@
 package org.lorvik.engine.preparation.layout;
 
-import java.io.IOException;
 import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.preparation.sort.RowBatch;
-import org.lorvik.engine.preparation.sort.ShuffleReader;
+import org.lorvik.engine.preparation.sort.RowSink;
+import org.lorvik.engine.preparation.task.IntArray;
 import org.lorvik.engine.preparation.task.SectionWriter;
 
 /** One partition's local edges, as rows of targets that arrive in any order. Off-heap. */
-final class LocalEdges implements AutoCloseable {
+final class LocalEdges implements RowSink, AutoCloseable {
   /** By row: (source, index of its first edge << 32 | the index after its last). */
   private final EntryList rows;
 
+  private final BufferManager manager;
   private final EntrySorter sorter;
   private final boolean isWeighted;
 
@@ -20,9 +21,12 @@ final class LocalEdges implements AutoCloseable {
   private final SectionBuilder targets;
   private final SectionBuilder weights;
 
+  private long firstIndex;
+  private int vertexCount;
   private int edgeCount;
 
   LocalEdges(BufferManager manager, boolean isWeighted) {
+    this.manager = manager;
     this.isWeighted = isWeighted;
     rows = new EntryList(manager, false);
     sorter = new EntrySorter(manager, false);
@@ -39,16 +43,41 @@ final class LocalEdges implements AutoCloseable {
     return edgeCount == 0 ? 0 : rows.getColumns().getRow(rows.getCount() - 1) + 1L;
   }
 
-  /**
-   * Replaces the edges by the rows (source index, local target) of a partition of {@code reader}.
-   */
-  void readEdges(ShuffleReader reader, int partition, long firstIndex, int vertexCount)
-      throws IOException {
+  /** Removes all edges. */
+  void startPartition(long newFirstIndex, int newVertexCount) {
+    firstIndex = newFirstIndex;
+    vertexCount = newVertexCount;
     targets.appendReservedBytes(getAddress(targets, Integer.BYTES));
     weights.appendReservedBytes(getAddress(weights, isWeighted ? Long.BYTES : 0));
     rows.setCount(0);
     edgeCount = 0;
-    reader.readRows(partition, batch -> addRows(batch, firstIndex));
+  }
+
+  /** Adds each edge in the other direction too. The layout has no weights. */
+  void addReversedEdges() {
+    int firstEdge = edgeCount;
+    long address = targets.reserveBytes((long) edgeCount * Integer.BYTES);
+    try (IntArray cursors = new IntArray(manager, vertexCount)) {
+      countEntries(cursors.getAddress());
+      RowWriter.convertCountsToStarts(cursors.getAddress(), vertexCount);
+      scatterSources(new RowWriter.Output(cursors.getAddress(), address, true, 0), 0);
+      targets.appendReservedBytes(address + (long) edgeCount * Integer.BYTES);
+      edgeCount = SectionWriter.checkElementCount(2L * edgeCount);
+      int row = rows.getCount();
+      rows.setCount((long) row + vertexCount);
+      EntryList.Columns columns = rows.getColumns();
+      for (int vertex = 0, start = firstEdge; vertex < vertexCount; vertex++) {
+        int end = firstEdge + cursors.getValue(vertex);
+        columns.setEntry(row, vertex, (long) start << Integer.SIZE | end, 0);
+        row += (start - end) >>> 31;
+        start = end;
+      }
+      rows.setCount(row);
+    }
+  }
+
+  /** Is called after the last edge is added. */
+  void sortRows() {
     sorter.sortByRow(rows, vertexCount);
   }
 
@@ -63,6 +92,10 @@ final class LocalEdges implements AutoCloseable {
 
   /** Appends each edge's source plus 1 to its target's row, in the order of the sources. */
   void scatterEntries(RowWriter.Output output) {
+    scatterSources(output, 1);
+  }
+
+  private void scatterSources(RowWriter.Output output, int firstEntry) {
     long targetsAddress = getAddress(targets, Integer.BYTES);
     long weightsAddress = isWeighted ? getAddress(weights, Long.BYTES) : 0;
     EntryList.Columns columns = rows.getColumns();
@@ -72,7 +105,7 @@ final class LocalEdges implements AutoCloseable {
         index < count;
         index++, edge++) {
       if (edge == rowEnd) {
-        entry = columns.getRow(row) + 1;
+        entry = columns.getRow(row) + firstEntry;
         long range = columns.getValue(row++);
         edge = (int) (range >>> Integer.SIZE);
         rowEnd = (int) range;
@@ -92,7 +125,9 @@ final class LocalEdges implements AutoCloseable {
     weights.close();
   }
 
-  private void addRows(RowBatch batch, long firstIndex) {
+  /** Adds rows (source index, local targets). */
+  @Override
+  public void addRows(RowBatch batch) {
     int firstRow = rows.getCount();
     rows.setCount((long) firstRow + batch.rowCount);
     EntryList.Columns columns = rows.getColumns().skipEntries(firstRow);

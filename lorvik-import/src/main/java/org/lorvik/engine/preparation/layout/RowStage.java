@@ -48,10 +48,9 @@ public final class RowStage implements PreparationStage {
     private final long[] provisionalFirstSlots;
     private final long[] firstSlots;
     private final long[] firstIndexes;
-
-    /** Stays empty in a mirrored layout, whose local edges are entries in both directions. */
     private final LocalEdges localEdges;
 
+    private final EdgeSplitter splitter = new EdgeSplitter();
     private final EntryList entries;
     private final EntryList outEdges;
     private final EntrySorter sorter;
@@ -89,24 +88,28 @@ public final class RowStage implements PreparationStage {
       long firstIndex = firstIndexes[partition];
       int vertexCount = (int) (firstIndexes[partition + 1] - firstIndex);
       entries.setCount(0);
+      localEdges.startPartition(firstIndex, vertexCount);
       if (PartitionEdges.isMirrored(key)) {
-        edges.readBatches(partition, batch -> entries.addRecords(batch, firstIndex));
-        entries.moveOutsideEntries(firstIndex, firstIndex + vertexCount, outEdges);
-        transposeEntries(firstIndex, 0);
-        transposeEntries(1, entries.getCount());
-        sorter.sortEntries(entries, 0);
-        sorter.sortEntries(outEdges, 0);
+        outEdges.setCount(0);
+        edges.readRows(
+            partition,
+            batch -> {
+              splitter.splitRows(batch, firstIndex, firstIndex + vertexCount, outEdges);
+              localEdges.addRows(splitter.localRows);
+            });
+        sorter.sortEntries(outEdges);
+        localEdges.addReversedEdges();
       } else {
-        localEdges.readEdges(edges, partition, firstIndex, vertexCount);
+        edges.readRows(partition, localEdges);
       }
-      int localCount = entries.getCount();
+      localEdges.sortRows();
       references.readBatches(partition, batch -> entries.addRecords(batch, firstIndex));
       // The runs are in slot order, unless a stage has merged them.
-      if (!isAscending(localCount)) {
-        sorter.sortEntries(entries, localCount);
+      if (!isAscending()) {
+        sorter.sortEntries(entries);
       }
-      EntrySorter.mergeEntries(entries, localCount, outEdges);
-      int ghostCount = convertSlotsToEntries(localCount, vertexCount);
+      EntrySorter.mergeEntries(entries, outEdges);
+      int ghostCount = convertSlotsToEntries(vertexCount);
       ghostWriter.writeSection(ghosts, SectionKind.GHOSTS, partition, ghostCount);
       RowWriter rowWriter = new RowWriter(localEdges, entries, vertexCount);
       rowWriter.appendRows(rows, key);
@@ -123,22 +126,10 @@ public final class RowStage implements PreparationStage {
       rows.close();
     }
 
-    /** Writes (value - {@code firstValue}, row + 1) for each entry, from {@code start} on. */
-    private void transposeEntries(long firstValue, int start) {
-      int count = entries.getCount();
-      entries.setCount((long) start + count);
-      EntryList.Columns columns = entries.getColumns();
-      for (int index = 0; index < count; index++) {
-        int row = columns.getRow(index);
-        columns.setRow(start + index, (int) (columns.getValue(index) - firstValue));
-        columns.setValue(start + index, row + 1L);
-      }
-    }
-
-    private boolean isAscending(int start) {
+    private boolean isAscending() {
       EntryList.Columns columns = entries.getColumns();
       boolean isWeighted = entries.isWeighted();
-      for (int index = start + 1, end = entries.getCount(); index < end; index++) {
+      for (int index = 1, end = entries.getCount(); index < end; index++) {
         long order = columns.getValue(index) - columns.getValue(index - 1);
         if (isWeighted && order == 0) {
           order =
@@ -153,20 +144,20 @@ public final class RowStage implements PreparationStage {
       return true;
     }
 
-    /** Appends the distinct slots from {@code start} on to the ghosts, and returns their count. */
-    private int convertSlotsToEntries(int start, int vertexCount) {
+    /** Appends the distinct slots to the ghosts, and returns their count. */
+    private int convertSlotsToEntries(int vertexCount) {
       int end = entries.getCount();
-      SectionWriter.checkElementCount((long) end - start + vertexCount);
+      SectionWriter.checkElementCount((long) end + vertexCount);
       // A difference of more than one byte passes at least 128 slots.
-      long longCount = Math.min(end - start, firstSlots[firstSlots.length - 1] >>> 7);
-      long address = ghosts.reserveBytes(end - start + longCount * DeltaCoding.MAX_NUMBER_BYTES);
+      long longCount = Math.min(end, firstSlots[firstSlots.length - 1] >>> 7);
+      long address = ghosts.reserveBytes(end + longCount * DeltaCoding.MAX_NUMBER_BYTES);
       EntryList.Columns columns = entries.getColumns();
       int task = 0;
       long endSlot = 0;
       long slotOffset = 0;
       int ghostCount = 0;
       long previousSlot = -1;
-      for (int index = start; index < end; index++) {
+      for (int index = 0; index < end; index++) {
         long provisionalSlot = columns.getValue(index);
         while (provisionalSlot >= endSlot) {
           slotOffset = firstSlots[task] - provisionalFirstSlots[task];
