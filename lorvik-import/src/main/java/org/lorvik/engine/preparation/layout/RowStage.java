@@ -5,8 +5,6 @@ import java.util.Arrays;
 import org.lorvik.engine.graph.DeltaCoding;
 import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.graph.SectionPacker;
-import org.lorvik.engine.graph.StoredGraph;
-import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.preparation.task.Manifests;
 import org.lorvik.engine.preparation.task.NextStep;
@@ -22,14 +20,15 @@ import org.lorvik.engine.proto.SectionKind;
 public final class RowStage implements PreparationStage {
   @Override
   public PreparationResult runTask(PreparationTask task) throws IOException {
-    StoredGraph graph = task.openGraph();
-    try (ShuffleReader reader =
-            task.openRuns(task.getState().getEdgeRunsList(), graph.getFirstVertexIndexes());
+    long[] firstIndexes = task.getFirstVertexIndexes();
+    try (ShuffleReader references = task.openRuns(task.getState().getEdgeRunsList(), firstIndexes);
+        ShuffleReader edges =
+            task.openRuns(task.getState().getRetainedEdgeRunsList(), firstIndexes);
         SectionWriter writer = new SectionWriter(task, "rows");
         // A load reads all ghosts before any rows.
         SectionWriter ghostWriter = new SectionWriter(task, "imports");
-        RowBuilder builder = new RowBuilder(task, graph, writer, ghostWriter)) {
-      task.forEachItem(partition -> builder.writePartition(partition, reader));
+        RowBuilder builder = new RowBuilder(task, firstIndexes, writer, ghostWriter)) {
+      task.forEachItem(partition -> builder.writePartition(partition, edges, references));
       return writer.commitFile().mergeFrom(ghostWriter.commitFile().build()).build();
     }
   }
@@ -48,15 +47,24 @@ public final class RowStage implements PreparationStage {
     // By task, which has the same partitions as the one that wrote their exports.
     private final long[] provisionalFirstSlots;
     private final long[] firstSlots;
-    private final EdgePrefetcher prefetcher;
+    private final long[] firstIndexes;
+    private final LocalEdges localEdges;
+
+    private final EdgeSplitter splitter = new EdgeSplitter();
     private final EntryList entries;
-    private final EntryList outEdges = new EntryList(false);
+    private final EntryList outEdges;
     private final EntrySorter sorter;
-    private final SectionBuilder ghosts = new SectionBuilder();
-    private final SectionPacker rows = new SectionPacker();
+    private final SectionBuilder ghosts;
+    private final SectionPacker rows;
 
     RowBuilder(
-        PreparationTask task, StoredGraph graph, SectionWriter writer, SectionWriter ghostWriter) {
+        PreparationTask task,
+        long[] firstIndexes,
+        SectionWriter writer,
+        SectionWriter ghostWriter) {
+      outEdges = new EntryList(task.getBufferManager(), false);
+      ghosts = new SectionBuilder(task.getBufferManager());
+      rows = new SectionPacker(task.getBufferManager());
       this.ghostWriter = ghostWriter;
       this.writer = writer;
       key = task.getState().getLayoutKey();
@@ -64,49 +72,53 @@ public final class RowStage implements PreparationStage {
       provisionalFirstSlots = new long[state.getTaskBoundsCount()];
       Arrays.setAll(
           provisionalFirstSlots,
-          index ->
-              ExportWriter.getProvisionalFirstSlot(state, graph.getFirstVertexIndexes(), index));
+          index -> ExportWriter.getProvisionalFirstSlot(state, firstIndexes, index));
       long[] slotsByPartition =
           task.getUnfinishedTable().getFirstElementIndexes(SectionKind.EXPORTS);
       firstSlots =
           state.getTaskBoundsList().stream().mapToLong(item -> slotsByPartition[item]).toArray();
-      prefetcher =
-          new EdgePrefetcher(task, graph, PartitionEdges.getDirection(key), key.getWeighted());
-      entries = new EntryList(key.getWeighted());
-      sorter = new EntrySorter(key.getWeighted());
+      this.firstIndexes = firstIndexes;
+      localEdges = new LocalEdges(task.getBufferManager(), key.getWeighted());
+      entries = new EntryList(task.getBufferManager(), key.getWeighted());
+      sorter = new EntrySorter(task.getBufferManager(), key.getWeighted());
     }
 
-    void writePartition(int partition, ShuffleReader reader) throws IOException {
-      long firstIndex;
-      int vertexCount;
-      try (PartitionEdges edges = prefetcher.takeEdges()) {
-        firstIndex = edges.getFirstIndex();
-        vertexCount = edges.getVertexCount();
-        edges.listEdges(PartitionEdges.Scope.LOCAL, entries);
-        transposeEntries(firstIndex, 0);
-        if (PartitionEdges.isMirrored(key)) {
-          transposeEntries(1, entries.getCount());
-          sorter.sortEntries(entries, 0);
-          edges.listEdges(PartitionEdges.Scope.REMOTE, outEdges);
-          sorter.sortEntries(outEdges, 0);
-        }
+    void writePartition(int partition, ShuffleReader edges, ShuffleReader references)
+        throws IOException {
+      long firstIndex = firstIndexes[partition];
+      int vertexCount = (int) (firstIndexes[partition + 1] - firstIndex);
+      entries.setCount(0);
+      localEdges.startPartition(firstIndex, vertexCount);
+      if (PartitionEdges.isMirrored(key)) {
+        outEdges.setCount(0);
+        edges.readRows(
+            partition,
+            batch -> {
+              splitter.splitRows(batch, firstIndex, firstIndex + vertexCount, outEdges);
+              localEdges.addRows(splitter.localRows);
+            });
+        sorter.sortEntries(outEdges);
+        localEdges.addReversedEdges();
+      } else {
+        edges.readRows(partition, localEdges);
       }
-      int localCount = entries.getCount();
-      reader.readBatches(partition, batch -> addBatch(batch, firstIndex));
+      localEdges.sortRows();
+      references.readBatches(partition, batch -> entries.addRecords(batch, firstIndex));
       // The runs are in slot order, unless a stage has merged them.
-      if (!isAscending(localCount)) {
-        sorter.sortEntries(entries, localCount);
+      if (!isAscending()) {
+        sorter.sortEntries(entries);
       }
-      EntrySorter.mergeEntries(entries, localCount, outEdges);
-      int ghostCount = convertSlotsToEntries(localCount, vertexCount);
+      EntrySorter.mergeEntries(entries, outEdges);
+      int ghostCount = convertSlotsToEntries(vertexCount);
       ghostWriter.writeSection(ghosts, SectionKind.GHOSTS, partition, ghostCount);
-      RowWriter.appendRows(rows, key, entries, vertexCount);
-      writer.writePackedSection(rows, SectionKind.ROWS, partition, entries.getCount());
+      RowWriter rowWriter = new RowWriter(localEdges, entries, vertexCount);
+      rowWriter.appendRows(rows, key);
+      writer.writePackedSection(rows, SectionKind.ROWS, partition, rowWriter.getEntryCount());
     }
 
     @Override
     public void close() {
-      prefetcher.close();
+      localEdges.close();
       entries.close();
       outEdges.close();
       sorter.close();
@@ -114,35 +126,10 @@ public final class RowStage implements PreparationStage {
       rows.close();
     }
 
-    /** Writes (value - {@code firstValue}, row + 1) for each entry, from {@code start} on. */
-    private void transposeEntries(long firstValue, int start) {
-      int count = entries.getCount();
-      entries.setCount((long) start + count);
-      EntryList.Columns columns = entries.getColumns();
-      for (int index = 0; index < count; index++) {
-        int row = columns.getRow(index);
-        columns.setRow(start + index, (int) (columns.getValue(index) - firstValue));
-        columns.setValue(start + index, row + 1L);
-      }
-    }
-
-    private void addBatch(RecordBatch references, long firstIndex) {
-      int start = entries.getCount();
-      entries.setCount((long) start + references.count);
-      EntryList.Columns columns = entries.getColumns();
-      long[] targets = references.keys;
-      long[] slots = references.values;
-      long[] weights = references.weights;
-      for (int index = 0, end = references.count; index < end; index++) {
-        columns.setEntry(
-            start + index, (int) (targets[index] - firstIndex), slots[index], weights[index]);
-      }
-    }
-
-    private boolean isAscending(int start) {
+    private boolean isAscending() {
       EntryList.Columns columns = entries.getColumns();
       boolean isWeighted = entries.isWeighted();
-      for (int index = start + 1, end = entries.getCount(); index < end; index++) {
+      for (int index = 1, end = entries.getCount(); index < end; index++) {
         long order = columns.getValue(index) - columns.getValue(index - 1);
         if (isWeighted && order == 0) {
           order =
@@ -157,20 +144,20 @@ public final class RowStage implements PreparationStage {
       return true;
     }
 
-    /** Appends the distinct slots from {@code start} on to the ghosts, and returns their count. */
-    private int convertSlotsToEntries(int start, int vertexCount) {
+    /** Appends the distinct slots to the ghosts, and returns their count. */
+    private int convertSlotsToEntries(int vertexCount) {
       int end = entries.getCount();
-      SectionWriter.checkElementCount((long) end - start + vertexCount);
+      SectionWriter.checkElementCount((long) end + vertexCount);
       // A difference of more than one byte passes at least 128 slots.
-      long longCount = Math.min(end - start, firstSlots[firstSlots.length - 1] >>> 7);
-      long address = ghosts.reserveBytes(end - start + longCount * DeltaCoding.MAX_NUMBER_BYTES);
+      long longCount = Math.min(end, firstSlots[firstSlots.length - 1] >>> 7);
+      long address = ghosts.reserveBytes(end + longCount * DeltaCoding.MAX_NUMBER_BYTES);
       EntryList.Columns columns = entries.getColumns();
       int task = 0;
       long endSlot = 0;
       long slotOffset = 0;
       int ghostCount = 0;
       long previousSlot = -1;
-      for (int index = start; index < end; index++) {
+      for (int index = 0; index < end; index++) {
         long provisionalSlot = columns.getValue(index);
         while (provisionalSlot >= endSlot) {
           slotOffset = firstSlots[task] - provisionalFirstSlots[task];
