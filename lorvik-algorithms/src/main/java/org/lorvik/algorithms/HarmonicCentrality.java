@@ -32,7 +32,7 @@ public final class HarmonicCentrality implements VertexProgram {
   private static final int MAX_SLICE_LENGTH = 64;
 
   private final int registerCount;
- private final int maxDistance;
+  private final int maxDistance;
   private final DoubleProperty centrality;
   private final DoubleProperty ballSize;
   private final LongProperty hash;
@@ -53,7 +53,8 @@ public final class HarmonicCentrality implements VertexProgram {
         "registers",
         "a power of 2 between " + MIN_REGISTER_COUNT + " and " + MAX_REGISTER_COUNT,
         count);
-    registerCount = (int) count; maxDistance = ParameterChecks.readIterationCount(parameters, Integer.MAX_VALUE);
+    registerCount = (int) count;
+    maxDistance = ParameterChecks.readIterationCount(parameters, Integer.MAX_VALUE);
     int sliceLength = Math.min(registerCount, MAX_SLICE_LENGTH);
     centrality = schema.addDoubleProperty("centrality");
     ballSize = schema.addDoubleProperty("ball_size");
@@ -91,8 +92,10 @@ public final class HarmonicCentrality implements VertexProgram {
     }
     vertex.setValue(ballSize, size);
     vertex.setValue(counter, registers);
-    if (hopCount < maxDistance) { vertex.sendToNeighbors(counters, registers);
-    vertex.addToAggregate(senderCount, Math.min(1, vertex.getOutDegree())); }
+    if (hopCount < maxDistance) {
+      vertex.sendToNeighbors(counters, registers);
+      vertex.addToAggregate(senderCount, Math.min(1, vertex.getOutDegree()));
+    }
   }
 
   @Override

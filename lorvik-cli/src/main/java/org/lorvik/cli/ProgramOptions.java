@@ -68,7 +68,8 @@ final class ProgramOptions {
       converter = Converters.NonNegativeInteger.class,
       description =
           "pagerank, cdlp and a jar's program that reads the parameter 'iterations': run N"
-              + " iterations. harmonic: ignore distances above N. Others: fail if N supersteps are not enough.")
+              + " iterations. harmonic: ignore distances above N. Others: fail if N supersteps are"
+              + " not enough.")
   private @Nullable Integer iterationCount;
 
   @Option(

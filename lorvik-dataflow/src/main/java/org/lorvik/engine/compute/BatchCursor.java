@@ -1,7 +1,5 @@
 package org.lorvik.engine.compute;
 
-import org.lorvik.api.DoubleVectorChannel;
-import org.lorvik.api.VectorWidths;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
@@ -13,8 +11,10 @@ import org.lorvik.api.BatchProgram;
 import org.lorvik.api.DoubleAggregator;
 import org.lorvik.api.DoubleChannel;
 import org.lorvik.api.DoubleProperty;
+import org.lorvik.api.DoubleVectorChannel;
 import org.lorvik.api.LongChannel;
 import org.lorvik.api.LongProperty;
+import org.lorvik.api.VectorWidths;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexBatch;
 import org.lorvik.engine.memory.NativeMemory;
@@ -126,10 +126,11 @@ final class BatchCursor implements VertexBatch {
     }
   }
 
-@Override
-public void readCombinedMessages(DoubleVectorChannel channel, double[][] target) {
-  ((VectorReader) cursor.getReader(channel.index())).readVectors(firstVertex, vertexCount, scratch.bits(), target);
-}
+  @Override
+  public void readCombinedMessages(DoubleVectorChannel channel, double[][] target) {
+    ((VectorReader) cursor.getReader(channel.index()))
+        .readVectors(firstVertex, vertexCount, scratch.bits(), target);
+  }
 
   @Override
   public void sendToNeighbors(DoubleChannel channel, double[] values) {
@@ -147,14 +148,17 @@ public void readCombinedMessages(DoubleVectorChannel channel, double[][] target)
     }
   }
 
-@Override
-public void sendToNeighbors(DoubleVectorChannel channel, double[][] values) {
-  VectorWidths.checkLength(values.length, ((VectorReader) cursor.getReader(channel.index())).wordCount);
-  readOutDegrees(scratch.outDegrees());
-  if (!cursor.getWriter(channel.index()).trySendVectors(firstVertex, vertexCount, scratch.outDegrees(), values)) {
-    VertexBatch.super.sendToNeighbors(channel, values);
+  @Override
+  public void sendToNeighbors(DoubleVectorChannel channel, double[][] values) {
+    VectorWidths.checkLength(
+        values.length, ((VectorReader) cursor.getReader(channel.index())).wordCount);
+    readOutDegrees(scratch.outDegrees());
+    if (!cursor
+        .getWriter(channel.index())
+        .trySendVectors(firstVertex, vertexCount, scratch.outDegrees(), values)) {
+      VertexBatch.super.sendToNeighbors(channel, values);
+    }
   }
-}
 
   @Override
   public void addToAggregate(DoubleAggregator aggregator, double[] values) {

@@ -131,19 +131,25 @@ final class ChannelWriter {
     }
   }
 
-/** Like {@link #trySendColumn}, for vectors with one array per element. */
-boolean trySendVectors(int firstVertex, int count, int[] outDegrees, double[][] elements) {
-  if (sourceFunction != null || !usesOnlyOutEdges || !outbox.tryAddVectors(firstVertex, count, outDegrees, elements)) {
-    return false;
+  /** Like {@link #trySendColumn}, for vectors with one array per element. */
+  boolean trySendVectors(int firstVertex, int count, int[] outDegrees, double[][] elements) {
+    if (sourceFunction != null
+        || !usesOnlyOutEdges
+        || !outbox.tryAddVectors(firstVertex, count, outDegrees, elements)) {
+      return false;
+    }
+    for (double[] values : elements) {
+      long sum = firstVertex;
+      for (int index = 0; index < count; index++) {
+        sum += Double.doubleToLongBits(values[index]) * (2 * index + 1);
+      }
+      digest = Digests.addToHash(digest, sum);
+    }
+    for (int index = 0; index < count; index++) {
+      frontierSize += outDegrees[index] + Math.min(outDegrees[index], 1);
+    }
+    return true;
   }
-  for (double[] values : elements) {
-    long sum = firstVertex;
-    for (int index = 0; index < count; index++) { sum += Double.doubleToLongBits(values[index]) * (2 * index + 1); }
-    digest = Digests.addToHash(digest, sum);
-  }
-  for (int index = 0; index < count; index++) { frontierSize += outDegrees[index] + Math.min(outDegrees[index], 1); }
-  return true;
-}
 
   void sendEagerly(int vertex, int outDegree, long value, EagerQueue queue) {
     DoubleBinaryOperator function = sourceFunction;

@@ -94,11 +94,14 @@ public class Outbox {
     throw spec.createException("does not carry vectors");
   }
 
-/**
- * Takes the vectors of those of {@code count} consecutive vertices that have out-edges, from one array per element.
- * Returns false, and changes nothing, if one of them has already sent.
- */
-protected boolean tryAddVectors(int firstVertex, int count, int[] outDegrees, double[][] elements) { return false; }
+  /**
+   * Takes the vectors of those of {@code count} consecutive vertices that have out-edges, from one
+   * array per element. Returns false, and changes nothing, if one of them has already sent.
+   */
+  protected boolean tryAddVectors(
+      int firstVertex, int count, int[] outDegrees, double[][] elements) {
+    return false;
+  }
 
   /** Returns how many point-to-point messages stand for given bits, or null if always one. */
   protected @Nullable LongToIntFunction getCopyCounter() {

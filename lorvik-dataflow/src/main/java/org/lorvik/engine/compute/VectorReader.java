@@ -100,15 +100,22 @@ public abstract class VectorReader extends ChannelReader {
     }
   }
 
-/** Reads the vectors of consecutive vertices to one array per element. {@code addresses} is scratch space. */
-final void readVectors(int firstVertex, int count, long[] addresses, double[][] target) {
-  VectorWidths.checkLength(target.length, wordCount);
-  for (int index = 0; index < count; index++) { addresses[index] = findResult(firstVertex + index); }
-  for (int element = 0; element < wordCount; element++) {
-    double[] values = target[element];
-    for (int index = 0; index < count; index++) { values[index] = getDouble(addresses[index], element) + zero; }
+  /**
+   * Reads the vectors of consecutive vertices to one array per element. {@code addresses} is
+   * scratch space.
+   */
+  final void readVectors(int firstVertex, int count, long[] addresses, double[][] target) {
+    VectorWidths.checkLength(target.length, wordCount);
+    for (int index = 0; index < count; index++) {
+      addresses[index] = findResult(firstVertex + index);
+    }
+    for (int element = 0; element < wordCount; element++) {
+      double[] values = target[element];
+      for (int index = 0; index < count; index++) {
+        values[index] = getDouble(addresses[index], element) + zero;
+      }
+    }
   }
-}
 
   /** Returns this thread's array, which the next call overwrites. */
   final long[] convertToWords(double[] value) {

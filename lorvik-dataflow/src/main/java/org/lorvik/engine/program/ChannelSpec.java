@@ -124,6 +124,22 @@ public record ChannelSpec(
     return channel;
   }
 
+  /** Returns this channel with a factored layout, if it has a direction and a combiner. */
+  ChannelSpec withFactoredLayout() {
+    return edges == null || !edges.getCombined()
+        ? this
+        : new ChannelSpec(
+            name,
+            reducer,
+            edges.toBuilder().setFactored(true).build(),
+            edgeFunction,
+            alwaysDense,
+            carriesBytes,
+            property,
+            roundedBitCount,
+            vectorWordCount);
+  }
+
   /** Returns this channel with a property that its messages must improve. */
   ChannelSpec withImprovedProperty(int improvedProperty) {
     if (edges == null

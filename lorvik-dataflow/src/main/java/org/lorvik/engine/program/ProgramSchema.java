@@ -413,7 +413,7 @@ public final class ProgramSchema implements Schema {
                 .formatted(other.name(), channel.name()));
       }
     }
-    channels.add(channel);
+    channels.add(hasFullPrecision ? channel : channel.withFactoredLayout());
     return channels.size() - 1;
   }
 

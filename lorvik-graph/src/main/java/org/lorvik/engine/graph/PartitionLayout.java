@@ -40,7 +40,7 @@ public final class PartitionLayout implements AutoCloseable {
     directCount = NativeMemory.getInt(exportsAddress, 0);
     directVerticesAddress = exportsAddress + Sections.alignSize(Integer.BYTES);
     long partialsAddress = findPartials(exportsAddress);
-    partials = key.getCombined() ? new SlicedRows(partialsAddress, key.getWeighted()) : null;
+    partials = key.getCombined() ? readRows(partialsAddress, key) : null;
     countedTargetsAddress = partialsAddress + Sections.alignSize(Integer.BYTES);
     countedRows =
         key.getCounted()
@@ -53,7 +53,7 @@ public final class PartitionLayout implements AutoCloseable {
     ghostCount = table.getElementCount(SectionKind.GHOSTS, partition);
     long rowsAddress = loadPayload(table, SectionKind.ROWS, partition, key);
     rowsGroup = buffers.groupNewBuffers();
-    slicedRows = key.getCombined() ? new SlicedRows(rowsAddress, key.getWeighted()) : null;
+    slicedRows = key.getCombined() ? readRows(rowsAddress, key) : null;
     plainRows = key.getCombined() ? null : new PlainRows(rowsAddress, key.getWeighted());
   }
 
@@ -115,6 +115,12 @@ public final class PartitionLayout implements AutoCloseable {
   @Override
   public void close() {
     buffers.freeBuffers();
+  }
+
+  private static SlicedRows readRows(long address, LayoutKey key) {
+    return key.getFactored()
+        ? SlicedRows.readFactored(address)
+        : new SlicedRows(address, key.getWeighted());
   }
 
   private static long findPartials(long exportsAddress) {

@@ -1,5 +1,7 @@
 package org.lorvik.engine.graph;
 
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.NativeMemory;
 
 /**
@@ -15,6 +17,9 @@ import org.lorvik.engine.memory.NativeMemory;
  *
  * <p>The stored arrays, each padded to 16 bytes, are: six int32 (row count, slice count, long slice
  * count, 0, step count, maximum index), rows, widths, weights and steps.
+ *
+ * <p>In a factored layout, two int32 (the first shared index, and the size of the shared rows) and
+ * the {@linkplain #getSharedRows shared rows} precede them.
  */
 public final class SlicedRows {
   public static final int LANE_COUNT = 8;
@@ -30,6 +35,7 @@ public final class SlicedRows {
   public static final int WIDTH_MASK = 0x3f;
 
   static final int HEADER_BYTES = 32;
+  private static final int FACTORED_HEADER_BYTES = 16;
 
   private final int rowCount;
   private final int sliceCount;
@@ -41,6 +47,8 @@ public final class SlicedRows {
   private final long widthsAddress;
   private final long weightsAddress;
   private final long stepsAddress;
+  private @Nullable SlicedRows sharedRows;
+  private int firstSharedIndex;
 
   /** Reads the rows that {@link SlicedRowsEncoder} has written to {@code address}. */
   public SlicedRows(long address, boolean isWeighted) {
@@ -73,6 +81,42 @@ public final class SlicedRows {
     widthsAddress = rowsAddress + Sections.alignSize(laneRowCount * rowBytes);
     weightsAddress = widthsAddress + Sections.alignSize(stepCount);
     stepsAddress = weightsAddress + (isWeighted ? (long) stepCount * LANE_COUNT * Double.BYTES : 0);
+  }
+
+  /** Reads the rows that {@link RowFactorizer} has written to {@code address}. */
+  public static SlicedRows readFactored(long address) {
+    long sharedAddress = address + FACTORED_HEADER_BYTES;
+    SlicedRows rows =
+        new SlicedRows(sharedAddress + NativeMemory.getInt(address, 1), /* isWeighted= */ false);
+    SlicedRows shared = new SlicedRows(sharedAddress, /* isWeighted= */ false);
+    rows.sharedRows = shared.rowCount == 0 ? null : shared;
+    rows.firstSharedIndex = NativeMemory.getInt(address, 0);
+    return rows;
+  }
+
+  /** Starts factored rows, and returns the address for shared rows of {@code size} bytes. */
+  static long allocateSharedRows(int firstSharedIndex, long size, LongUnaryOperator allocateZeros) {
+    long address = allocateZeros.applyAsLong(FACTORED_HEADER_BYTES + Sections.alignSize(size));
+    NativeMemory.setInt(address, 0, firstSharedIndex);
+    NativeMemory.setInt(address, 1, Math.toIntExact(Sections.alignSize(size)));
+    return address + FACTORED_HEADER_BYTES;
+  }
+
+  /**
+   * Returns the rows to reduce before these, if any. Their results replace the values from {@link
+   * #getFirstSharedIndex} on, which no row reads.
+   */
+  public @Nullable SlicedRows getSharedRows() {
+    return sharedRows;
+  }
+
+  public int getFirstSharedIndex() {
+    return firstSharedIndex;
+  }
+
+  /** Returns the capacity that the values need beyond the vertices' and the ghosts'. */
+  public int getSharedRowCount() {
+    return sharedRows == null ? 0 : sharedRows.rowCount;
   }
 
   public int getRowCount() {

@@ -23,6 +23,25 @@ public final class SlicedRowsEncoder {
     int getLength(int row) {
       return getInt(offsets, row + 1) - getInt(offsets, row);
     }
+
+    /**
+     * Writes an int32 per row to {@code order}, stably by descending length up to {@code
+     * maxLength}. Element i of the result is the number of rows with at least {@code maxLength - i}
+     * entries.
+     */
+    int[] sortByLength(int maxLength, long order) {
+      int[] positions = new int[maxLength + 2];
+      for (int row = 0; row < count; row++) {
+        positions[Math.max(0, maxLength - getLength(row)) + 1]++;
+      }
+      for (int rank = 1; rank < positions.length; rank++) {
+        positions[rank] += positions[rank - 1];
+      }
+      for (int row = 0; row < count; row++) {
+        setInt(order, positions[Math.max(0, maxLength - getLength(row))]++, row);
+      }
+      return positions;
+    }
   }
 
   private final Rows rows;
@@ -43,19 +62,10 @@ public final class SlicedRowsEncoder {
   private SlicedRowsEncoder(Rows rows, long order) {
     this.rows = rows;
     this.order = order;
-    int[] rankStarts = new int[MAX_SHORT_ROW_LENGTH + 3];
-    for (int row = 0; row < rows.count; row++) {
-      rankStarts[getRank(row) + 1]++;
-    }
-    for (int rank = 1; rank < rankStarts.length; rank++) {
-      rankStarts[rank] += rankStarts[rank - 1];
-    }
-    longCount = rankStarts[1];
-    usedCount = rankStarts[MAX_SHORT_ROW_LENGTH + 1];
+    int[] rowCounts = rows.sortByLength(MAX_SHORT_ROW_LENGTH + 1, order);
+    longCount = rowCounts[0];
+    usedCount = rowCounts[MAX_SHORT_ROW_LENGTH];
     sliceCount = longCount + Math.ceilDiv(usedCount - longCount, LANE_COUNT);
-    for (int row = 0; row < rows.count; row++) {
-      setInt(order, rankStarts[getRank(row)]++, row);
-    }
   }
 
   /**
@@ -194,9 +204,5 @@ public final class SlicedRowsEncoder {
   /** Returns the position in the order of the first row of {@code slice}. */
   private long getFirstRank(int slice) {
     return slice + (LANE_COUNT - 1L) * Math.max(0, slice - longCount);
-  }
-
-  private int getRank(int row) {
-    return Math.max(0, MAX_SHORT_ROW_LENGTH + 1 - rows.getLength(row));
   }
 }

@@ -146,7 +146,8 @@ public final class StoredGraph {
   public static String getLayoutName(LayoutKey key) {
     return key.getDirection().name().toLowerCase(Locale.ROOT)
         + (key.getCombined() ? "-combined" : key.getCounted() ? "-counted" : "-plain")
-        + (key.getWeighted() ? "-weighted" : "");
+        + (key.getWeighted() ? "-weighted" : "")
+        + (key.getFactored() ? "-factored" : "");
   }
 
   /** Returns the directions of the adjacencies whose edges {@code direction} selects. */
@@ -243,9 +244,11 @@ public final class StoredGraph {
   }
 
   public static LayoutKey normalizeKey(GraphProperties properties, LayoutKey key) {
+    boolean isWeighted = key.getWeighted() && properties.getWeighted();
     return key.toBuilder()
         .setDirection(properties.getUndirected() ? EdgeDirection.OUT : key.getDirection())
-        .setWeighted(key.getWeighted() && properties.getWeighted())
+        .setWeighted(isWeighted)
+        .setFactored(key.getFactored() && key.getCombined() && !isWeighted)
         .build();
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.lorvik.engine.graph.Adjacency;
@@ -169,8 +170,25 @@ final class GraphDecoder {
     return edges;
   }
 
-  /** Returns (row, entry, weight) triples. */
+  /** Returns (row, entry, weight) triples, with each shared row's entries instead of its index. */
   private static List<Edge> decodeSlicedRows(SlicedRows rows, boolean isWeighted) {
+    List<Edge> entries = decodeSlices(rows, isWeighted);
+    SlicedRows shared = rows.getSharedRows();
+    if (shared == null) {
+      return entries;
+    }
+    Map<Long, List<Edge>> membersByIndex =
+        decodeSlices(shared, false).stream()
+            .collect(Collectors.groupingBy(member -> member.source() + rows.getFirstSharedIndex()));
+    return entries.stream()
+        .flatMap(
+            entry ->
+                membersByIndex.getOrDefault(entry.target(), List.of(entry)).stream()
+                    .map(member -> new Edge(entry.source(), member.target(), member.weightBits())))
+        .toList();
+  }
+
+  private static List<Edge> decodeSlices(SlicedRows rows, boolean isWeighted) {
     List<Edge> entries = new ArrayList<>();
     List<Integer> shortLengths = new ArrayList<>();
     long bitOffset = 0;

@@ -259,12 +259,26 @@ record Scenario(
     return copyScenario(workerMemoryBytes, Stream.concat(Stream.of(first), jobs.stream()).toList());
   }
 
-/** Returns this scenario with {@code program} in every job. */
-Scenario withProgram(Workload.Program program) {
-  return copyScenario(workerMemoryBytes, jobs.stream().map(job -> new JobPlan(
-     new Workload(program, Math.min(Workload.MEDIUM_GRAPH, job.workload().graphIndex()), job.workload().isClustered()),
-     job.defect(), job.checkpointInterval(), job.minWorkers(), job.minSuperstepMillis(), job.strategy(), job.routing())).toList());
-}
+  /** Returns this scenario with {@code program} in every job. */
+  Scenario withProgram(Workload.Program program) {
+    return copyScenario(
+        workerMemoryBytes,
+        jobs.stream()
+            .map(
+                job ->
+                    new JobPlan(
+                        new Workload(
+                            program,
+                            Math.min(Workload.MEDIUM_GRAPH, job.workload().graphIndex()),
+                            job.workload().isClustered()),
+                        job.defect(),
+                        job.checkpointInterval(),
+                        job.minWorkers(),
+                        job.minSuperstepMillis(),
+                        job.strategy(),
+                        job.routing()))
+            .toList());
+  }
 
   Scenario withWorkerMemory(long memoryBytes) {
     return copyScenario(memoryBytes, jobs);
@@ -289,7 +303,7 @@ Scenario withProgram(Workload.Program program) {
 
   private static Workload drawWorkload(EventQueue queue) {
     // Louvain has so many supersteps that these fault rates would reach only its first phases.
-// The seed itself selects the programs after it.
+    // The seed itself selects the programs after it.
     Workload.Program program =
         queue.drawElement(
             Stream.of(Workload.Program.values())

@@ -30,7 +30,9 @@ final class Simulation {
   static Cluster runSeed(long seed, boolean printsTrace) {
     EventQueue queue = new EventQueue(seed, printsTrace);
     Scenario scenario = Scenario.drawScenario(queue);
-if (seed % 17 == 14) { scenario = scenario.withProgram(Workload.Program.VECTOR); }
+    if (seed % 17 == 14) {
+      scenario = scenario.withProgram(Workload.Program.VECTOR);
+    }
     boolean needsDisk = seed % 16 == 15;
     if (seed % 8 == 7) {
       scenario = scenario.limitMemory(needsDisk ? 8 : 2);

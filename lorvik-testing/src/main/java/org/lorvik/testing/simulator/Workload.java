@@ -35,8 +35,8 @@ record Workload(Program program, int graphIndex, boolean isClustered) {
   private static final int COMPONENT_COUNT = 5;
 
   /**
-   * The built-in algorithms, {@link ModeProgram}, {@link VectorProgram}, {@link EagerProgram}, {@link
-   * EarlyDeliveryProgram}, and {@link ApiProgram} without and with order-dependent results.
+   * The built-in algorithms, {@link ModeProgram}, {@link VectorProgram}, {@link EagerProgram},
+   * {@link EarlyDeliveryProgram}, and {@link ApiProgram} without and with order-dependent results.
    */
   enum Program {
     PAGERANK,
@@ -51,7 +51,7 @@ record Workload(Program program, int graphIndex, boolean isClustered) {
     API,
     ORDERED_API,
     LOUVAIN,
-VECTOR
+    VECTOR
   }
 
   /** One line of the input. */

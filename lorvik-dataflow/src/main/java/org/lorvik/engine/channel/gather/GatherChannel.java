@@ -9,6 +9,7 @@ import org.lorvik.engine.exchange.ChannelExchange;
 import org.lorvik.engine.exchange.Chunk;
 import org.lorvik.engine.exchange.ExchangeContext;
 import org.lorvik.engine.exchange.ShardChannel;
+import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferManager;
@@ -98,8 +99,9 @@ public class GatherChannel extends ShardChannel {
   /** Copies the own and the ghost values to one array that fits in the CPU cache. Rows index it. */
   public final long collectValues(Partition partition, Ghosts ghosts, ScratchBuffer scratch) {
     PartitionTopology topology = partition.getTopology();
-    long values =
-        getOutbox(partition).copyOwnValues(scratch, topology.getLayout(layoutKey).getGhostCount());
+    PartitionLayout layout = topology.getLayout(layoutKey);
+    long sharedCount = layoutKey.getFactored() ? layout.getSlicedRows().getSharedRowCount() : 0;
+    long values = getOutbox(partition).copyOwnValues(scratch, layout.getGhostCount() + sharedCount);
     ghosts.copyValues(values + (1L + topology.getVertexCount()) * Long.BYTES);
     return values;
   }

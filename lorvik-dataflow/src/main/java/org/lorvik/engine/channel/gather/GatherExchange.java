@@ -1,11 +1,11 @@
 package org.lorvik.engine.channel.gather;
 
-import org.lorvik.engine.compute.ChannelInput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.channel.direct.DirectExchange;
+import org.lorvik.engine.compute.ChannelInput;
 import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.message.MessageList;

@@ -36,7 +36,10 @@ interface GatherKernel {
         }
       };
 
-  /** Writes one value per row to {@code results}: the absent bits if the row has no message. */
+  /**
+   * Writes one value per row to {@code results}: the absent bits if the row has no message. It
+   * overwrites {@code values}.
+   */
   static void gatherRows(
       SlicedRows rows,
       UnpackedSteps cache,
@@ -44,6 +47,11 @@ interface GatherKernel {
       int threadIndex,
       long values,
       long results) {
+    SlicedRows shared = rows.getSharedRows();
+    if (shared != null) {
+      long sharedResults = values + (long) rows.getFirstSharedIndex() * Long.BYTES;
+      gatherRows(shared, cache.getSharedRowsCache(), channel, threadIndex, values, sharedResults);
+    }
     Reducer reducer = channel.getReducer();
     DoubleBinaryOperator edgeFunction = channel.getEdgeFunction(threadIndex);
     long unpacked = edgeFunction == null ? cache.pinSteps(rows) : 0;

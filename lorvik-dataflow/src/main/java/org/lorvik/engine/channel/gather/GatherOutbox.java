@@ -132,7 +132,7 @@ public class GatherOutbox extends Outbox {
           partialSteps,
           channel,
           threadIndex,
-          copyOwnValues(scratch, 0),
+          copyOwnValues(scratch, layout.getPartials().getSharedRowCount()),
           partials);
       if (channel.getReducer().isDouble()) {
         canonicalizeNans(partials, layout.getPartials().getRowCount());
@@ -155,10 +155,13 @@ public class GatherOutbox extends Outbox {
     }
   }
 
-  /** Returns an array that a layout's rows index: padding, the own values, space for ghosts. */
-  final long copyOwnValues(ScratchBuffer scratch, int ghostCount) {
+  /**
+   * Returns an array that a layout's rows index: padding, the own values, and space for {@code
+   * otherCount} more.
+   */
+  final long copyOwnValues(ScratchBuffer scratch, long otherCount) {
     int vertexCount = topology.getVertexCount();
-    long array = scratch.reserveLongs(1L + vertexCount + ghostCount);
+    long array = scratch.reserveLongs(1L + vertexCount + otherCount);
     setLong(array, 0, absentBits);
     NativeMemory.copyBytes(values, array + Long.BYTES, (long) vertexCount * Long.BYTES);
     return array;

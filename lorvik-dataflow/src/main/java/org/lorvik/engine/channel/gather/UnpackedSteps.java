@@ -19,6 +19,7 @@ final class UnpackedSteps implements AutoCloseable {
 
   private final BufferManager manager;
   private @Nullable NativeBuffer buffer;
+  private @Nullable UnpackedSteps sharedRowsCache;
 
   UnpackedSteps(BufferManager manager) {
     this.manager = manager;
@@ -30,7 +31,7 @@ final class UnpackedSteps implements AutoCloseable {
    */
   long pinSteps(SlicedRows rows) {
     if (buffer != null && !(manager.hasSpareMemory() && buffer.tryPin())) {
-      close();
+      freeSteps();
     }
     NativeBuffer steps = buffer;
     if (steps == null) {
@@ -48,8 +49,22 @@ final class UnpackedSteps implements AutoCloseable {
     return steps.getAddress();
   }
 
+  UnpackedSteps getSharedRowsCache() {
+    if (sharedRowsCache == null) {
+      sharedRowsCache = new UnpackedSteps(manager);
+    }
+    return sharedRowsCache;
+  }
+
   @Override
   public void close() {
+    freeSteps();
+    if (sharedRowsCache != null) {
+      sharedRowsCache.close();
+    }
+  }
+
+  private void freeSteps() {
     if (buffer != null) {
       buffer.close();
       buffer = null;

@@ -4,7 +4,6 @@ import static org.lorvik.engine.graph.SlicedRows.LANE_COUNT;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.getLongAtOffset;
 
-import java.util.Arrays;
 import org.lorvik.engine.graph.SlicedRows;
 import org.lorvik.engine.memory.NativeMemory;
 
@@ -23,10 +22,16 @@ final class LaneLists {
   private long stepAddress;
   private long weightAddress;
 
-  LaneLists(boolean isWeighted) { weightBits = new long[isWeighted ? addresses.length : 0]; }
+  LaneLists(boolean isWeighted) {
+    weightBits = new long[isWeighted ? addresses.length : 0];
+  }
 
-void startRows(SlicedRows rows, long addressTable) {
-table = addressTable; widthAddress = rows.getWidthsAddress(); stepAddress = rows.getStepsAddress(); weightAddress = rows.getWeightsAddress(); }
+  void startRows(SlicedRows rows, long addressTable) {
+    table = addressTable;
+    widthAddress = rows.getWidthsAddress();
+    stepAddress = rows.getStepsAddress();
+    weightAddress = rows.getWeightsAddress();
+  }
 
   /** Empties a lane's list. */
   void clearList(int lane) {
@@ -34,53 +39,57 @@ table = addressTable; widthAddress = rows.getWidthsAddress(); stepAddress = rows
   }
 
   /** Appends a vector to which no edge function applies. */
-void addResult(int lane, long address) { addVector(lane, address, SlicedRows.NO_WEIGHT_BITS); }
+  void addResult(int lane, long address) {
+    addVector(lane, address, SlicedRows.NO_WEIGHT_BITS);
+  }
 
-void addVector(int lane, long address, long weight) {
-  if (weightBits.length > 0) { weightBits[ends[lane]] = weight; }
-  addresses[ends[lane]++] = address;
-}
+  void addVector(int lane, long address, long weight) {
+    if (weightBits.length > 0) {
+      weightBits[ends[lane]] = weight;
+    }
+    addresses[ends[lane]++] = address;
+  }
 
   /** Appends the next steps, at most a short row's worth. Returns whether the slice has ended. */
   boolean decodeSteps() {
     int code;
-int stepCount = 0;
-do {
-  code = NativeMemory.getByte(widthAddress++, 0);
-  int width = code & (Long.SIZE - 1);
-  if (weightBits.length > 0) {
-    appendWeights();
+    int stepCount = 0;
+    do {
+      code = NativeMemory.getByte(widthAddress++, 0);
+      int width = code & (Long.SIZE - 1);
+      if (weightBits.length > 0) {
+        appendWeights();
+      }
+      appendStep(stepAddress, width);
+      stepAddress += width;
+    } while (code >= 0 && ++stepCount < SlicedRows.MAX_SHORT_ROW_LENGTH);
+    for (int lane = 0; code < 0 && lane < LANE_COUNT; lane++) {
+      lastIndexes[lane] = 0;
+    }
+    return code < 0;
   }
-  appendStep(stepAddress, width);
-  stepAddress += width;
-} while (code >= 0 && ++stepCount < SlicedRows.MAX_SHORT_ROW_LENGTH);
-for (int lane = 0; code < 0 && lane < LANE_COUNT; lane++) {
-  lastIndexes[lane] = 0;
-}
-return code < 0;
-}
 
-private void appendWeights() {
-  for (int lane = 0; lane < LANE_COUNT; lane++) {
-    weightBits[ends[lane]] = getLong(weightAddress, lane);
+  private void appendWeights() {
+    for (int lane = 0; lane < LANE_COUNT; lane++) {
+      weightBits[ends[lane]] = getLong(weightAddress, lane);
+    }
+    weightAddress += LANE_COUNT * Double.BYTES;
   }
-  weightAddress += LANE_COUNT * Double.BYTES;
-}
 
-/** Absent vectors are too frequent and too irregular for a branch. */
-private void appendStep(long step, int width) {
-  long mask = (1L << width) - 1;
-  long[] lists = addresses;
-  int[] listEnds = ends;
-  int[] indexes = lastIndexes;
-  for (int lane = 0; lane < LANE_COUNT; lane++) {
-    int bit = lane * width;
-    int index = indexes[lane] + (int) (getLongAtOffset(step, bit >>> 3) >>> (bit & 7) & mask);
-    long address = getLong(table, index);
-    int end = listEnds[lane];
-    indexes[lane] = index;
-    lists[end] = address;
-    listEnds[lane] = end + (int) (-address >>> 63);
+  /** Absent vectors are too frequent and too irregular for a branch. */
+  private void appendStep(long step, int width) {
+    long mask = (1L << width) - 1;
+    long[] lists = addresses;
+    int[] listEnds = ends;
+    int[] indexes = lastIndexes;
+    for (int lane = 0; lane < LANE_COUNT; lane++) {
+      int bit = lane * width;
+      int index = indexes[lane] + (int) (getLongAtOffset(step, bit >>> 3) >>> (bit & 7) & mask);
+      long address = getLong(table, index);
+      int end = listEnds[lane];
+      indexes[lane] = index;
+      lists[end] = address;
+      listEnds[lane] = end + (int) (-address >>> 63);
+    }
   }
-}
 }

@@ -60,16 +60,25 @@ final class SlicedVectorKernel implements VectorKernel {
     }
   }
 
-@Override
-public void pushVector(long vector, double weight, int row, LaneLists lists, DoubleBinaryOperator function, long results, long rowBits) {
-  long result = results + (long) row * VECTOR_BYTES;
-  long bits = getLong(rowBits, row >>> 6);
-  setLong(rowBits, row >>> 6, bits | 1L << row);
-  lists.clearList(0);
-  if ((bits >>> row & 1) != 0) { lists.addResult(0, result); }
-  lists.addVector(0, vector, Double.doubleToLongBits(weight));
-  reduceList(lists, 0, function, result);
-}
+  @Override
+  public void pushVector(
+      long vector,
+      double weight,
+      int row,
+      LaneLists lists,
+      DoubleBinaryOperator function,
+      long results,
+      long rowBits) {
+    long result = results + (long) row * VECTOR_BYTES;
+    long bits = getLong(rowBits, row >>> 6);
+    setLong(rowBits, row >>> 6, bits | 1L << row);
+    lists.clearList(0);
+    if ((bits >>> row & 1) != 0) {
+      lists.addResult(0, result);
+    }
+    lists.addVector(0, vector, Double.doubleToLongBits(weight));
+    reduceList(lists, 0, function, result);
+  }
 
   /** Reduces each lane, and leaves their results in the list of lane 0. */
   private static void reduceLongSlice(

@@ -1,6 +1,5 @@
 package org.lorvik.engine.channel.vector;
 
-import org.lorvik.engine.compute.ChannelInput;
 import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.channel.gather.GatherChannel;
@@ -10,6 +9,7 @@ import org.lorvik.engine.channel.gather.GhostRuns;
 import org.lorvik.engine.channel.gather.GhostStore;
 import org.lorvik.engine.channel.gather.InboxMemory;
 import org.lorvik.engine.channel.gather.SlotCodec;
+import org.lorvik.engine.compute.ChannelInput;
 import org.lorvik.engine.compute.ChannelReader;
 import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.compute.Partition;
@@ -61,14 +61,18 @@ final class VectorChannel extends GatherChannel {
           boolean isDense,
           MessageList localList,
           MessageList remoteList) {
-        ((VectorOutbox) outbox).expandVectors(threadIndex, context.scratches[threadIndex], remoteList);
-}
+        ((VectorOutbox) outbox)
+            .expandVectors(threadIndex, context.scratches[threadIndex], remoteList);
+      }
 
-@Override
-protected ChannelInput.@Nullable NeighborValues findNeighborValues(int partitionIndex, Partition partition, boolean isDense) {
-  VectorOutbox outbox = (VectorOutbox) partition.getOutbox(getIndex());
-  return isDense || outbox.getFrontierSize() == 0 ? super.findNeighborValues(partitionIndex, partition, isDense) : outbox;
-}
+      @Override
+      protected ChannelInput.@Nullable NeighborValues findNeighborValues(
+          int partitionIndex, Partition partition, boolean isDense) {
+        VectorOutbox outbox = (VectorOutbox) partition.getOutbox(getIndex());
+        return isDense || outbox.getFrontierSize() == 0
+            ? super.findNeighborValues(partitionIndex, partition, isDense)
+            : outbox;
+      }
     };
   }
 

@@ -15,7 +15,10 @@ import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.engine.program.Reducer;
 
-/** Reduces a partition's vectors: the rows of the layout or its own senders' edges, and then the point-to-point messages. */
+/**
+ * Reduces a partition's vectors: the rows of the layout or its own senders' edges, and then the
+ * point-to-point messages.
+ */
 final class VectorGatherReader extends VectorReader {
   private final VectorChannel vectorChannel;
   private final int threadIndex;
@@ -41,14 +44,21 @@ final class VectorGatherReader extends VectorReader {
     if (input.neighborValues() instanceof Ghosts ghosts) {
       VectorOutbox outbox = (VectorOutbox) partition.getOutbox(channel.getIndex());
       PartitionLayout layout = outbox.getLayout();
-      long table = scratch.reserveLongs(1L + vertexCount + layout.getGhostCount());
+      long table =
+          scratch.reserveLongs(
+              1L
+                  + vertexCount
+                  + layout.getGhostCount()
+                  + layout.getSlicedRows().getSharedRowCount());
       CompilationBarrier.runSeparately(() -> outbox.writeAddresses(table));
       CompilationBarrier.runSeparately(
           () -> ghosts.copyValues(table + (1L + vertexCount) * Long.BYTES));
       VectorKernel.gatherRows(
           layout.getSlicedRows(), vectorChannel, threadIndex, table, results, receivedBits);
     }
-if (input.neighborValues() instanceof VectorOutbox outbox) { outbox.deliverLocalVectors(threadIndex, results, receivedBits); }
+    if (input.neighborValues() instanceof VectorOutbox outbox) {
+      outbox.deliverLocalVectors(threadIndex, results, receivedBits);
+    }
     if (!input.runs().isEmpty()) {
       int longCount = Math.ceilDiv(vertexCount, Long.BYTES);
       long wordIndexes = scratch.reserveLongs(longCount);

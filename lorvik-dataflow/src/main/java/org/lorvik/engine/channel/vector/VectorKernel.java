@@ -1,12 +1,13 @@
 package org.lorvik.engine.channel.vector;
 
-import java.util.Objects;
 import java.lang.invoke.MethodHandles;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleBinaryOperator;
 import org.lorvik.engine.compute.ClassSpecializer;
 import org.lorvik.engine.graph.SlicedRows;
+import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.engine.program.Reducer;
 
@@ -31,7 +32,8 @@ interface VectorKernel {
    * Writes the vector of each row with a message to {@code results}, and sets its bit in {@code
    * rowBits}.
    *
-   * @param table per index of the rows, the address of a vector, or 0 for no message
+   * @param table per index of the rows, the address of a vector, or 0 for no message. It is
+   *     overwritten.
    */
   static void gatherRows(
       SlicedRows rows,
@@ -40,12 +42,40 @@ interface VectorKernel {
       long table,
       long results,
       long rowBits) {
+    try (ScratchBuffer scratch = new ScratchBuffer()) {
+      SlicedRows shared = rows.getSharedRows();
+      if (shared != null) {
+        int bitmapWordCount = Math.ceilDiv(shared.getRowCount(), Long.SIZE);
+        long bits =
+            scratch.reserveLongs(bitmapWordCount + (long) shared.getRowCount() * channel.wordCount);
+        long vectors = bits + (long) bitmapWordCount * Long.BYTES;
+        NativeMemory.fillLongs(bits, bitmapWordCount, 0);
+        runKernel(shared, channel, threadIndex, table, vectors, bits);
+        for (int row = 0; row < shared.getRowCount(); row++) {
+          long presenceMask = -(NativeMemory.getLong(bits, row >>> 6) >>> row & 1);
+          NativeMemory.setLong(
+              table,
+              (long) rows.getFirstSharedIndex() + row,
+              (vectors + (long) row * channel.vectorBytes) & presenceMask);
+        }
+      }
+      runKernel(rows, channel, threadIndex, table, results, rowBits);
+    }
+  }
+
+  private static void runKernel(
+      SlicedRows rows,
+      VectorChannel channel,
+      int threadIndex,
+      long table,
+      long results,
+      long rowBits) {
     VectorKernel kernel = getKernel(channel, threadIndex);
-DoubleBinaryOperator function = getFunction(channel, threadIndex);
-try (ScratchBuffer lanes = new ScratchBuffer()) {
-LaneLists lists = new LaneLists(channel.hasEdgeFunction());
-lists.startRows(rows, table);
-long laneSums =
+    DoubleBinaryOperator function = getFunction(channel, threadIndex);
+    try (ScratchBuffer lanes = new ScratchBuffer()) {
+      LaneLists lists = new LaneLists(channel.hasEdgeFunction());
+      lists.startRows(rows, table);
+      long laneSums =
           rows.getLongSliceCount() == 0
               ? 0
               : lanes.reserveLongs((long) SlicedRows.LANE_COUNT * channel.wordCount);
@@ -55,19 +85,33 @@ long laneSums =
     }
   }
 
-static VectorKernel getKernel(VectorChannel channel, int threadIndex) {
-  return COPIES.get(getFunction(channel, threadIndex).getClass()).computeIfAbsent(
-    new Variant(channel.getReducer(), channel.wordCount, channel.hasEdgeFunction()),
-    variant -> ClassSpecializer.createCopy(MethodHandles.lookup(), VectorKernel.class, SlicedVectorKernel.class, variant));
-}
+  static VectorKernel getKernel(VectorChannel channel, int threadIndex) {
+    return COPIES
+        .get(getFunction(channel, threadIndex).getClass())
+        .computeIfAbsent(
+            new Variant(channel.getReducer(), channel.wordCount, channel.hasEdgeFunction()),
+            variant ->
+                ClassSpecializer.createCopy(
+                    MethodHandles.lookup(), VectorKernel.class, SlicedVectorKernel.class, variant));
+  }
 
-/** Returns the edge function, or one that is never called. */
-static DoubleBinaryOperator getFunction(VectorChannel channel, int threadIndex) {
-  return Objects.requireNonNullElse(channel.getEdgeFunction(threadIndex), Double::sum);
-}
+  /** Returns the edge function, or one that is never called. */
+  static DoubleBinaryOperator getFunction(VectorChannel channel, int threadIndex) {
+    return Objects.requireNonNullElse(channel.getEdgeFunction(threadIndex), Double::sum);
+  }
 
-/** Combines one edge's message into the result of {@code row}, which is defined if its bit is set, and sets that bit. */
-void pushVector(long vector, double weight, int row, LaneLists lists, DoubleBinaryOperator edgeFunction, long results, long rowBits);
+  /**
+   * Combines one edge's message into the result of {@code row}, which is defined if its bit is set,
+   * and sets that bit.
+   */
+  void pushVector(
+      long vector,
+      double weight,
+      int row,
+      LaneLists lists,
+      DoubleBinaryOperator edgeFunction,
+      long results,
+      long rowBits);
 
   /**
    * Only a weighted variant calls {@code edgeFunction}.

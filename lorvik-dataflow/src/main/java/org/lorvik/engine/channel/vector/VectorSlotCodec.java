@@ -98,7 +98,7 @@ final class VectorSlotCodec implements SlotCodec {
     SlicedRows rows = layout.getPartials();
     int rowCount = rows.getRowCount();
     int bitmapWordCount = Math.ceilDiv(rowCount, Long.SIZE);
-    long tableLength = outbox.getVertexCount() + 1L;
+    long tableLength = outbox.getVertexCount() + 1L + rows.getSharedRowCount();
     long table =
         context.scratches[threadIndex].reserveLongs(
             tableLength + bitmapWordCount + (long) rowCount * channel.wordCount);

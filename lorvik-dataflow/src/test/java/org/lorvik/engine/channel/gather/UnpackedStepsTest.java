@@ -64,7 +64,9 @@ class UnpackedStepsTest {
     NativeMemory.setInt(indexes, 0, firstIndex);
     NativeMemory.setInt(indexes, 1, secondIndex);
     SlicedRowsEncoder.encodeRows(
-        new SlicedRowsEncoder.Rows(1, offsets, indexes, 0), this::allocateZeros);
+        BufferManager.getProcessManager(),
+        new SlicedRowsEncoder.Rows(1, offsets, indexes, 0),
+        this::allocateZeros);
     return new SlicedRows(buffers.getLast().getAddress(), /* isWeighted= */ false);
   }
 

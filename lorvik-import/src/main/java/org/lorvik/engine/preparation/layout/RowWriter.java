@@ -5,6 +5,7 @@ import static org.lorvik.engine.memory.NativeMemory.setInt;
 
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.PlainRows;
+import org.lorvik.engine.graph.RowFactorizer;
 import org.lorvik.engine.graph.SectionPacker;
 import org.lorvik.engine.graph.SlicedRows;
 import org.lorvik.engine.graph.SlicedRowsEncoder;
@@ -67,7 +68,7 @@ final class RowWriter {
 
   void appendRows(SectionPacker section, LayoutKey key) {
     if (key.getCombined()) {
-      appendSlicedRows(section, key.getWeighted());
+      appendSlicedRows(section, key);
     } else {
       appendPlainRows(section, key.getWeighted());
     }
@@ -90,7 +91,8 @@ final class RowWriter {
     }
   }
 
-  private void appendSlicedRows(SectionPacker section, boolean isWeighted) {
+  private void appendSlicedRows(SectionPacker section, LayoutKey key) {
+    boolean isWeighted = key.getWeighted();
     long count = entryCount;
     BufferManager manager = section.getManager();
     try (IntArray offsets = new IntArray(manager, rowCount + 1);
@@ -103,7 +105,11 @@ final class RowWriter {
               indexes.getAddress(),
               isWeighted ? weights.getAddress() : 0);
       sortEntries(rows.offsets(), rows.indexes(), /* isWide= */ true, rows.weights());
-      SlicedRowsEncoder.encodeRows(manager, rows, section::appendBytes);
+      if (key.getFactored()) {
+        RowFactorizer.encodeRows(manager, rows, section::appendBytes);
+      } else {
+        SlicedRowsEncoder.encodeRows(manager, rows, section::appendBytes);
+      }
     }
   }
 

@@ -134,9 +134,14 @@ public final class TableJoinStage implements PreparationStage {
     void readRange(int range, RecordSink sink) throws IOException {
       try (IdMap.Range ids = graph.getIdMap().loadRange(range);
           NativeBuffer weights =
-ids.getBuffers().getManager().allocateBuffer(table.hasSourceTotals() ? (long) ids.getIdCount() * sourceCounts.length * Long.BYTES : 0)) {
+              ids.getBuffers()
+                  .getManager()
+                  .allocateBuffer(
+                      table.hasSourceTotals()
+                          ? (long) ids.getIdCount() * sourceCounts.length * Long.BYTES
+                          : 0)) {
         weights.getSegment().fill((byte) 0);
-BitSet matched = new BitSet(ids.getIdCount());
+        BitSet matched = new BitSet(ids.getIdCount());
         rows.readRecords(
             range,
             (id, bits, weightBits) -> {

@@ -6,6 +6,7 @@ import org.lorvik.engine.coordinator.metadata.ClusterState;
 import org.lorvik.engine.coordinator.metadata.ReplicatedJob;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.ProgramSpec;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerInfo;
 
@@ -39,19 +40,23 @@ public final class JobMessages {
         .build();
   }
 
+  /**
+   * Returns the program as it runs. A redo must reproduce the digests that an earlier release has
+   * recorded.
+   */
+  public static ProgramSpec buildProgram(ReplicatedJob job) {
+    ProgramSpec program = job.getSpec().getRun().getProgram();
+    return job.getMetadataVersion().roundsMessages()
+        ? program
+        : program.toBuilder().setFullPrecision(true).setHashesSingleSends(true).build();
+  }
+
   public Configure.Builder createConfiguration() {
     Configure.Builder configuration =
         Configure.newBuilder()
             .setRun(job.getSpec().getRun())
             .setGraphDescriptor(job.getGraph().getGraphDescriptor());
-    if (!job.getMetadataVersion().roundsMessages()) {
-      // A redo must reproduce the digests that an earlier release has recorded.
-      configuration
-          .getRunBuilder()
-          .getProgramBuilder()
-          .setFullPrecision(true)
-          .setHashesSingleSends(true);
-    }
+    configuration.getRunBuilder().setProgram(buildProgram(job));
     if (job.getGraph().hasProgramHeap()) {
       configuration.setProgramHeap(job.getGraph().getProgramHeap());
     }

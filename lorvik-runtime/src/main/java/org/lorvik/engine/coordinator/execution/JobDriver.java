@@ -416,7 +416,9 @@ public final class JobDriver {
             .getConfig()
             .masterFactory()
             .createMaster(
-                job.getRun().getProgram().toBuilder().addAllSourceTopics(topics).build(),
+                JobMessages.buildProgram(job.getReplicated()).toBuilder()
+                    .addAllSourceTopics(topics)
+                    .build(),
                 context.getStorage());
     master = newMaster;
     failures.runLeaderWork(
