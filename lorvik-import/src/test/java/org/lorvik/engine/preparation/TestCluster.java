@@ -45,7 +45,7 @@ final class TestCluster implements StageRunner {
                       .setDirectionValue(index / 4)
                       .setCombined(index % 2 == 0)
                       .setWeighted(index % 4 < 2)
-                      .setFactored(index % 2 == 0 && index != 6)
+                      .setFactored(index == 4 || index == 6)
                       .build())
           .toList();
 

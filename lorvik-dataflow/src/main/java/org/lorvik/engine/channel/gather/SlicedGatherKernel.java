@@ -81,10 +81,8 @@ final class SlicedGatherKernel implements GatherKernel {
       // Most slices are short, and a loop that the compiler cannot count has no set-up cost.
       do {
         code = Byte.toUnsignedInt(NativeMemory.getByte(widths, toUnsignedLong(stepIndex)));
-        long step = toUnsignedLong(stepOffset);
-        if (VARIANT.form() == Form.UNPACKED) {
-          stepOffset += UnpackedSteps.STEP_BYTES / Character.BYTES;
-        } else {
+        if (VARIANT.form() != Form.UNPACKED) {
+          long step = toUnsignedLong(stepOffset);
           int width = code & SlicedRows.WIDTH_MASK;
           long mask = FIELD_MASKS[code];
           int half = width >> 1;
@@ -98,47 +96,47 @@ final class SlicedGatherKernel implements GatherKernel {
           }
           stepOffset += width;
         }
-        long weight = toUnsignedLong(stepIndex++) * LANE_COUNT;
+        long entry = toUnsignedLong(stepIndex++) * LANE_COUNT;
         lane0 =
             combineValues(
                 lane0,
                 readMessage(
-                    getIndex(steps, step, word0, word0, 0), weights, weight + 0, function, values));
+                    getIndex(steps, entry, word0, word0, 0), weights, entry, function, values));
         lane1 =
             combineValues(
                 lane1,
                 readMessage(
-                    getIndex(steps, step, word0, word0, 1), weights, weight + 1, function, values));
+                    getIndex(steps, entry, word0, word0, 1), weights, entry + 1, function, values));
         lane2 =
             combineValues(
                 lane2,
                 readMessage(
-                    getIndex(steps, step, word0, word1, 2), weights, weight + 2, function, values));
+                    getIndex(steps, entry, word0, word1, 2), weights, entry + 2, function, values));
         lane3 =
             combineValues(
                 lane3,
                 readMessage(
-                    getIndex(steps, step, word0, word1, 3), weights, weight + 3, function, values));
+                    getIndex(steps, entry, word0, word1, 3), weights, entry + 3, function, values));
         lane4 =
             combineValues(
                 lane4,
                 readMessage(
-                    getIndex(steps, step, word2, word2, 4), weights, weight + 4, function, values));
+                    getIndex(steps, entry, word2, word2, 4), weights, entry + 4, function, values));
         lane5 =
             combineValues(
                 lane5,
                 readMessage(
-                    getIndex(steps, step, word2, word2, 5), weights, weight + 5, function, values));
+                    getIndex(steps, entry, word2, word2, 5), weights, entry + 5, function, values));
         lane6 =
             combineValues(
                 lane6,
                 readMessage(
-                    getIndex(steps, step, word2, word3, 6), weights, weight + 6, function, values));
+                    getIndex(steps, entry, word2, word3, 6), weights, entry + 6, function, values));
         lane7 =
             combineValues(
                 lane7,
                 readMessage(
-                    getIndex(steps, step, word2, word3, 7), weights, weight + 7, function, values));
+                    getIndex(steps, entry, word2, word3, 7), weights, entry + 7, function, values));
       } while (code < SlicedRows.LAST_STEP_FLAG);
       lanes[firstLane] = lane0;
       lanes[firstLane + 1] = lane1;
@@ -151,7 +149,9 @@ final class SlicedGatherKernel implements GatherKernel {
     }
     position.widthAddress += toUnsignedLong(stepIndex);
     position.stepAddress +=
-        toUnsignedLong(stepOffset) * (VARIANT.form() == Form.UNPACKED ? Character.BYTES : 1);
+        VARIANT.form() == Form.UNPACKED
+            ? toUnsignedLong(stepIndex) * UnpackedSteps.STEP_BYTES
+            : toUnsignedLong(stepOffset);
     position.weightAddress += toUnsignedLong(stepIndex) * WEIGHT_STEP_BYTES;
   }
 
@@ -167,9 +167,9 @@ final class SlicedGatherKernel implements GatherKernel {
   }
 
   /** The compiler needs the fewest instructions for these forms. */
-  private static long getIndex(long steps, long step, long quad, long pair, int lane) {
+  private static long getIndex(long steps, long entry, long quad, long pair, int lane) {
     if (VARIANT.form() == Form.UNPACKED) {
-      return NativeMemory.getUnsignedShort(steps, step + lane);
+      return NativeMemory.getUnsignedShort(steps, entry + lane);
     }
     if (VARIANT.form() == Form.WIDE) {
       return lane % 2 == 0 ? pair & LOW_HALF : pair >>> Integer.SIZE;
