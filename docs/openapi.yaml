@@ -239,7 +239,7 @@ components:
         seed: {type: integer, format: int64}
         source_file: {$ref: "#/components/schemas/TableSpec"}
         skip_missing_sources: {type: boolean}
-        full_precision: {type: boolean, description: "Ignore the precision that channels declare, which gives the bytes of earlier releases"}
+        full_precision: {type: boolean, description: "Ignore the precision that channels declare, and use no factored layout, which gives the bytes of earlier releases"}
         source_topics: {type: array, items: {type: string}, description: "Internal. A job that sets it is refused, because its topics are those of source_file."}
         iterations: {type: integer, description: "The parameter iterations of a program that reads it, and the superstep limit of any other"}
         vertex_values: {$ref: "#/components/schemas/TableSpec"}

@@ -62,7 +62,11 @@ final class StoredFormatsTest {
           .filteredOn(event -> event.getType().equals("recovery_started"))
           .extracting(event -> String.valueOf(event.json().get("checkpoint_superstep")))
           .containsOnly(Integer.toString(CHECKPOINT_SUPERSTEP));
-      awaitCompletion(client, client.submitJob(createRequest("repeated")));
+      awaitCompletion(
+          client,
+          client.submitJob(createRequest("repeated").setField("run.program.full_precision", true)));
+      assertThat(listFiles(directory.resolve("graph"), "")).hasSameElementsAs(graphFiles);
+      awaitCompletion(client, client.submitJob(createRequest("factored")));
     }
     String expectedHash = new JobOutput(directory.resolve("expected")).computeHash();
     assertThat(new JobOutput(directory.resolve("resumed")).computeHash()).isEqualTo(expectedHash);
@@ -70,7 +74,12 @@ final class StoredFormatsTest {
     if (outputNames.contains("queued")) {
       assertThat(new JobOutput(directory.resolve("queued")).computeHash()).isEqualTo(expectedHash);
     }
-    assertThat(listFiles(directory.resolve("graph"), "")).hasSameElementsAs(graphFiles);
+    assertThat(new JobOutput(directory.resolve("factored")).computeHash()).isEqualTo(expectedHash);
+    assertThat(listFiles(directory.resolve("graph"), ""))
+        .containsAll(graphFiles)
+        .filteredOn(file -> !graphFiles.contains(file))
+        .isNotEmpty()
+        .allMatch(file -> file.toString().contains("-factored"));
   }
 
   private static String getOutputName(JobStatus job) {
