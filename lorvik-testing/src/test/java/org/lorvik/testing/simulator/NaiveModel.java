@@ -291,7 +291,11 @@ final class NaiveModel implements Schema, Vertex, Master {
   public void requireNonNegativeValues() {}
 
   @Override
-  public void addOutputColumn(DoubleProperty property) { if (property.index() > 0) { throw new UnsupportedOperationException("the model has no tables, and one output column"); } }
+  public void addOutputColumn(DoubleProperty property) {
+    if (property.index() > 0) {
+      throw new UnsupportedOperationException("the model has no tables, and one output column");
+    }
+  }
 
   @Override
   public void addOutputColumn(LongProperty property) {
