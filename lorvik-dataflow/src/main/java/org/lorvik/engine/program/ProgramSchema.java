@@ -199,6 +199,12 @@ public final class ProgramSchema implements Schema {
     addEdgeList(direction, /* isWeighted= */ false);
   }
 
+  @Override
+  public void omitEdgeLists() {
+    checkOpen("omitEdgeLists");
+    requirements.setOmitsEdgeLists(true);
+  }
+
   private void addEdgeList(Direction direction, boolean isWeighted) {
     requiredEdges.add(direction);
     requirements.addEdgeLists(
@@ -407,7 +413,7 @@ public final class ProgramSchema implements Schema {
                 .formatted(other.name(), channel.name()));
       }
     }
-    channels.add(channel);
+    channels.add(hasFullPrecision ? channel : channel.withFactoredLayout());
     return channels.size() - 1;
   }
 

@@ -44,7 +44,12 @@ final class VectorGatherReader extends VectorReader {
     if (input.neighborValues() instanceof Ghosts ghosts) {
       VectorOutbox outbox = (VectorOutbox) partition.getOutbox(channel.getIndex());
       PartitionLayout layout = outbox.getLayout();
-      long table = scratch.reserveLongs(1L + vertexCount + layout.getGhostCount());
+      long table =
+          scratch.reserveLongs(
+              1L
+                  + vertexCount
+                  + layout.getGhostCount()
+                  + layout.getSlicedRows().getSharedRowCount());
       CompilationBarrier.runSeparately(() -> outbox.writeAddresses(table));
       CompilationBarrier.runSeparately(
           () -> ghosts.copyValues(table + (1L + vertexCount) * Long.BYTES));

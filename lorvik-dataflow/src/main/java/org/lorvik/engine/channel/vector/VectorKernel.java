@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleBinaryOperator;
 import org.lorvik.engine.compute.ClassSpecializer;
 import org.lorvik.engine.graph.SlicedRows;
+import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.engine.program.Reducer;
 
@@ -31,9 +32,38 @@ interface VectorKernel {
    * Writes the vector of each row with a message to {@code results}, and sets its bit in {@code
    * rowBits}.
    *
-   * @param table per index of the rows, the address of a vector, or 0 for no message
+   * @param table per index of the rows, the address of a vector, or 0 for no message. It is
+   *     overwritten.
    */
   static void gatherRows(
+      SlicedRows rows,
+      VectorChannel channel,
+      int threadIndex,
+      long table,
+      long results,
+      long rowBits) {
+    try (ScratchBuffer scratch = new ScratchBuffer()) {
+      SlicedRows shared = rows.getSharedRows();
+      if (shared != null) {
+        int bitmapWordCount = Math.ceilDiv(shared.getRowCount(), Long.SIZE);
+        long bits =
+            scratch.reserveLongs(bitmapWordCount + (long) shared.getRowCount() * channel.wordCount);
+        long vectors = bits + (long) bitmapWordCount * Long.BYTES;
+        NativeMemory.fillLongs(bits, bitmapWordCount, 0);
+        runKernel(shared, channel, threadIndex, table, vectors, bits);
+        for (int row = 0; row < shared.getRowCount(); row++) {
+          long presenceMask = -(NativeMemory.getLong(bits, row >>> 6) >>> row & 1);
+          NativeMemory.setLong(
+              table,
+              (long) rows.getFirstSharedIndex() + row,
+              (vectors + (long) row * channel.vectorBytes) & presenceMask);
+        }
+      }
+      runKernel(rows, channel, threadIndex, table, results, rowBits);
+    }
+  }
+
+  private static void runKernel(
       SlicedRows rows,
       VectorChannel channel,
       int threadIndex,

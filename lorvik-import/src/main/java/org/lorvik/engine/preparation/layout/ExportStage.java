@@ -2,6 +2,7 @@ package org.lorvik.engine.preparation.layout;
 
 import java.io.IOException;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.task.Manifests;
 import org.lorvik.engine.preparation.task.NextStep;
 import org.lorvik.engine.preparation.task.PreparationStage;
@@ -21,12 +22,13 @@ public final class ExportStage implements PreparationStage {
             new EdgePrefetcher(task, graph, PartitionEdges.getDirection(key), key.getWeighted());
         ExportWriter exports =
             new ExportWriter(task, graph.getFirstVertexIndexes(), prefetcher.countEdges(), 8)) {
+      BatchSink sink = exports.groupRecords();
       task.forEachItem(
-          partition -> {
+          _ -> {
             try (PartitionEdges edges = prefetcher.takeEdges()) {
-              exports.addEdges(edges);
+              edges.scanBatches(sink);
             }
-            exports.finishPartition(partition);
+            exports.finishPartition();
           });
       return exports.commitFiles();
     }
@@ -35,8 +37,10 @@ public final class ExportStage implements PreparationStage {
   @Override
   public NextStep finishStage(PreparationTask planner, PreparationResult results) {
     PreparationState.Builder state =
-        planner.createNextState(PreparationPhase.BUILD_ROWS, results.getEdgeRunsList());
+        planner
+            .createNextState(PreparationPhase.BUILD_ROWS, results.getEdgeRunsList())
+            .addAllRetainedEdgeRuns(results.getRetainedEdgeRunsList());
     Manifests.addColumns(state.getManifestBuilder(), results.getColumnsList());
-    return new NextStep.RunStage(state);
+    return HubSampler.planRepetition(planner, results).orElse(new NextStep.RunStage(state));
   }
 }

@@ -84,11 +84,29 @@ public final class RecordBatch {
 
   /** Returns the first index after {@code start} with another key, but at most {@code end}. */
   public int findKeyEnd(int start, int end) {
+    long key = keys[start];
     int index = start + 1;
-    while (index < end && keys[index] == keys[start]) {
+    // One branch tests four keys.
+    while (index + 4 <= end
+        && ((keys[index] ^ key)
+                | (keys[index + 1] ^ key)
+                | (keys[index + 2] ^ key)
+                | (keys[index + 3] ^ key))
+            == 0) {
+      index += 4;
+    }
+    while (index < end && keys[index] == key) {
       index++;
     }
     return index;
+  }
+
+  /** Sets the keys from {@code start} up to {@code end}. */
+  public void fillKeys(int start, int end, long key) {
+    long[] column = keys;
+    for (int index = start; index < end; index++) {
+      column[index] = key;
+    }
   }
 
   public void swapKeysAndValues() {
@@ -105,6 +123,11 @@ public final class RecordBatch {
   }
 
   boolean isWeighted() {
+    return hasWeights(weights, count);
+  }
+
+  /** Returns whether one of the first {@code count} weights is not 1. */
+  static boolean hasWeights(long[] weights, int count) {
     long differences = 0;
     for (int index = 0; index < count; index++) {
       differences |= weights[index] ^ RecordSink.UNIT_WEIGHT;

@@ -98,10 +98,7 @@ public final class TableJoinStage implements PreparationStage {
     }
     return graph.getIdMap().isClustered()
         ? new NextStep.RunStage(state)
-        : Manifests.publishManifest(
-            new PreparationTask(
-                planner.getContext(), state.build(), PreparationTask.PLANNING_INDEX),
-            results.getColumnsList());
+        : Manifests.publishManifest(planner.createPlanner(state.build()), results.getColumnsList());
   }
 
   /** The join of one task's ranges, with its counts. */
@@ -137,10 +134,12 @@ public final class TableJoinStage implements PreparationStage {
     void readRange(int range, RecordSink sink) throws IOException {
       try (IdMap.Range ids = graph.getIdMap().loadRange(range);
           NativeBuffer weights =
-              NativeBuffer.allocate(
-                  table.hasSourceTotals()
-                      ? (long) ids.getIdCount() * sourceCounts.length * Long.BYTES
-                      : 0)) {
+              ids.getBuffers()
+                  .getManager()
+                  .allocateBuffer(
+                      table.hasSourceTotals()
+                          ? (long) ids.getIdCount() * sourceCounts.length * Long.BYTES
+                          : 0)) {
         weights.getSegment().fill((byte) 0);
         BitSet matched = new BitSet(ids.getIdCount());
         rows.readRecords(
