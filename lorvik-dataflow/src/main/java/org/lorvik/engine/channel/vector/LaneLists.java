@@ -17,13 +17,20 @@ final class LaneLists {
   final int[] ends = new int[LANE_COUNT];
 
   private final int[] lastIndexes = new int[LANE_COUNT];
+  private final int lastWord;
+
+  // Keeps the compiler from removing the loads of a prefetch.
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSum;
+
   private long table;
   private long widthAddress;
   private long stepAddress;
   private long weightAddress;
 
-  LaneLists(boolean isWeighted) {
-    weightBits = new long[isWeighted ? addresses.length : 0];
+  LaneLists(VectorChannel channel) {
+    weightBits = new long[channel.hasEdgeFunction() ? addresses.length : 0];
+    lastWord = channel.wordCount - 1;
   }
 
   void startRows(SlicedRows rows, long addressTable) {
@@ -66,7 +73,20 @@ final class LaneLists {
     for (int lane = 0; code < 0 && lane < LANE_COUNT; lane++) {
       lastIndexes[lane] = 0;
     }
+    prefetchVectors();
     return code < 0;
+  }
+
+  /** The cache misses of these loops overlap. Those of a reduction wait behind its arithmetic. */
+  private void prefetchVectors() {
+    long sum = 0;
+    long[] lists = addresses;
+    for (int lane = 0; lane < LANE_COUNT; lane++) {
+      for (int entry = lane * STRIDE, end = ends[lane]; entry < end; entry++) {
+        sum += getLong(lists[entry], 0) + getLong(lists[entry], lastWord);
+      }
+    }
+    prefetchSum = sum;
   }
 
   private void appendWeights() {

@@ -73,7 +73,7 @@ interface VectorKernel {
     VectorKernel kernel = getKernel(channel, threadIndex);
     DoubleBinaryOperator function = getFunction(channel, threadIndex);
     try (ScratchBuffer lanes = new ScratchBuffer()) {
-      LaneLists lists = new LaneLists(channel.hasEdgeFunction());
+      LaneLists lists = new LaneLists(channel);
       lists.startRows(rows, table);
       long laneSums =
           rows.getLongSliceCount() == 0

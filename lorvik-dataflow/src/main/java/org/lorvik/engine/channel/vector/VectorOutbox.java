@@ -246,7 +246,7 @@ final class VectorOutbox extends Outbox implements ChannelInput.NeighborValues {
       int threadIndex, long results, long rowBits, LongToIntFunction selectRow) {
     VectorKernel kernel = VectorKernel.getKernel(channel, threadIndex);
     DoubleBinaryOperator function = VectorKernel.getFunction(channel, threadIndex);
-    LaneLists lists = new LaneLists(channel.hasEdgeFunction());
+    LaneLists lists = new LaneLists(channel);
     for (EdgeDirection direction : channel.getEdgeDirections()) {
       Adjacency edges = topology.getEdges(direction, channel.hasEdgeFunction());
       channel
