@@ -39,10 +39,10 @@ class TopicRanksTest {
       // Sources have several topics, and the last rows repeat the first.
       int number = row % 12;
       String topic = topics.get(number % 3);
-      job.addSource(number % 4 * 50, 1 + number, topic);
+      job.addSource(number % 4 * 50L, 1 + number, topic);
       singleJobs
           .computeIfAbsent(topic, _ -> createJob(isWeighted))
-          .addSource(number % 4 * 50, 1 + number);
+          .addSource(number % 4 * 50L, 1 + number);
     }
 
     LocalResult result = job.assertDeterministic();
