@@ -47,3 +47,58 @@ The searches' outputs were equal. All rows but the first ran beside each other.
 | `bfs` | 5.93, 5.38, 5.31 | 4.16, 4.15, 4.47 | 1.29 |
 | `sssp`, the crawl | 3.80, 3.59, 3.59 | 2.62, 2.58, 2.82 | 1.37 |
 | `bfs` | 2.57, 2.29, 2.43 | 0.93, 0.85, 0.94 | 2.60 |
+
+A second series, on another such machine, includes [shared rows](shared-rows.md). Its 16 workers each had two pinned cores, a network namespace with TLS and 210 MB/s, 62M edges, and no AOT cache.
+The kernel lacks `netem`, so the round trip was not modelled. A busy loop on each of its cores made one worker slow.
+
+| PageRank | `83b555b` | Now | Ratio of medians | With `--delivery early` |
+|---|---|---|---|---|
+| 40 iterations on eight cores, as above | 3.49, 3.05, 2.79 | 2.14, 2.33, 2.30 | 1.33 | The default |
+| The cluster's second job | 2.14, 1.89, 1.94 | 1.53, 1.79, 1.73 | 1.12 | The default |
+| 60 iterations on 16 workers | 19.9, 18.9, 20.3 | 13.8, 14.4, 15.0 | 1.38 | 12.8, 12.8 |
+| Their last 20 | 5.39, 5.25, 5.44 | 3.44, 3.62, 3.85 | 1.49 | 3.48, 3.32 |
+| With one slow worker, once | 27.1 | 17.4 | 1.56 | 15.8 |
+
+Early delivery moves one export into superstep 0, which these sums omit. With that superstep it gained 5% instead of 11%.
+
+**Both series miss the target of 2.** On 16 workers, a superstep took 350 core-ms instead of 470 to 510. The gain is in the network threads (50 against 105), C2 (70 against 134) and the log (10 against 19).
+The compute threads took 195 in both builds, warm-up included: with 16 subscribers, packing fewer bits costs what the kernel and the program save.
+
+## A superstep's timeline
+
+Four such workers with 133M edges each, without logs, on the loaded Xeon. A character is about 20 ms, from `perf` samples: `e` encodes and sends, `d` decodes, `c` computes, and `.` is idle.
+
+    late, the slow worker    eeeeedddcccccccc
+    late, a fast worker      eee..ddcccc.....
+    early, the slow worker   ddddcccccccccccccccc      c includes the encoding
+    early, a fast worker     dddccccccccc........
+
+The slow worker has no idle time in either. It still runs C2, and each fast worker waits for 40% of the superstep. So only less CPU time and a better balance can help.
+
+## Roofline
+
+For 133M edges on two cores, with 7.4M remote values of 14 bits on average over 150 iterations. These are estimates.
+
+| Limit | Per superstep |
+|---|---|
+| About 0.6 GB of memory traffic at 8 GB/s per core | 40 ms |
+| 100M entries at 3.3 instructions, 11M ghosts at 8, 10M values at 35 and 6.7M vertices at 15, at 5G instructions per second and core | 85 ms |
+| 13 MB on a link of 210 MB/s | 60 ms |
+| The same bytes at the 7 to 14 ns of CPU time that TLS and those machines' tunnels take | 45 to 90 ms |
+| **The sum of the CPU times, on an average machine** | **130 to 175 ms** |
+
+`83b555b` took 750 ms there. A machine at half speed doubles this bound, unless it gets half a share. With 300 machines, a worker receives 1.4 times the values, and its partitions have 1.2M edges, so they
+use the packed wide kernel at about 1 ns per entry. The same holds for 128 machines with 1B edges each, which also have no spare memory. There only shared rows, the batch loops and TLS gain, which was not measured.
+
+## Options that were not kept
+
+| Option | Evidence |
+|---|---|
+| Decode on arrival, start a partition on partial input, or hide the barrier | The timeline: none removes CPU time from the slowest worker. Three round trips are about 2% of a superstep on those machines. Not built. |
+| Early delivery as the default between hosts | It gained 5% in the model, but [lost 10 to 25%](early-delivery.md) on the real machines |
+| Predict each difference from the previous one | Counted: 10.2 instead of 14.0 bits per value over 150 iterations, and 25.9 instead of 29.9 over 40; on cnr-2000, 10.6 instead of 14.5. It needs a second history on both sides, and its pass would cost about half of what it saves. |
+| Subtract a base in each block of 16 | Counted: 13.7 instead of 14.0 bits |
+| Fewer bits in the early iterations, whose errors decay | A chain of pages below a hub would exceed the relative 1e-9. Not built. |
+| Combine a shard's messages with exact sums | An estimated 27% fewer values on 16 workers, from the in-degrees of the ghosts' targets, and less on 300. Not built. |
+| Sort rows by length within windows of 512 or 2,048 | 1.24 and 1.20 ns per edge against 1.23 |
+| Exclude Netty and TLS from C2 | A long job would keep their C1 code. BoringSSL and less inlining replace it. |

@@ -172,7 +172,7 @@ class VertexValuesTest {
         "several output columns are named 'A'",
         schema -> schema.addOutputColumn(schema.addLongProperty("A")));
     assertDeclarationFails(
-        "other than 'id'", schema -> schema.addOutputColumn(schema.addLongProperty("id")));
+        "must not be 'id'", schema -> schema.addOutputColumn(schema.addLongProperty("id")));
   }
 
   private static void assertDeclarationFails(String expectedText, Consumer<Schema> declaration) {
