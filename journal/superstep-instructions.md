@@ -23,6 +23,9 @@ The packed loop also lost the masking of two addresses per step, and extracts in
 
 A batch now has one hash instead of one per sender. Jobs of earlier releases send per vertex, so their redo is still checked against their records.
 
+A weighted kernel selected each message by masks, since absent values can be frequent and irregular. On an always-dense channel they are rare, so it now branches. Side by side on 100M edges,
+weighted PageRank's 40 supersteps took 5.9 instead of 8.1 s, with equal bytes. That is one run each on the loaded Xeon, where `83b555b` took 13.1 s a little earlier.
+
 ## Partitions
 
 A graph of 100M edges had 1,638 partitions of 61,000 edges, each computed in about 0.1 ms. With 400, its supersteps took 20% less CPU time and logged 14% fewer bytes.

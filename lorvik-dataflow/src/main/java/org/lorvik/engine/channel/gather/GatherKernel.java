@@ -23,9 +23,15 @@ interface GatherKernel {
   /**
    * The constants of one compiled copy of the kernel.
    *
+   * @param isAlwaysDense whether a weighted kernel may expect few absent values
    * @param usesBitDeposit whether steps are decoded by {@link Long#expand}, or else by shifts
    */
-  record Variant(Reducer reducer, Form form, boolean isWeighted, boolean usesBitDeposit) {}
+  record Variant(
+      Reducer reducer,
+      Form form,
+      boolean isWeighted,
+      boolean isAlwaysDense,
+      boolean usesBitDeposit) {}
 
   /** The copies for each edge function's class. They are unloaded with that class. */
   ClassValue<Map<Variant, GatherKernel>> COPIES =
@@ -60,7 +66,12 @@ interface GatherKernel {
     GatherKernel kernel =
         getKernel(
             edgeFunction == null ? Void.class : edgeFunction.getClass(),
-            new Variant(reducer, form, edgeFunction != null, BitDeposit.IS_FAST));
+            new Variant(
+                reducer,
+                form,
+                edgeFunction != null,
+                edgeFunction != null && channel.getSpec().alwaysDense(),
+                BitDeposit.IS_FAST));
     NativeMemory.fillLongs(results, rows.getRowCount(), reducer.getAbsentBits());
     DoubleBinaryOperator function = edgeFunction == null ? Double::sum : edgeFunction;
     channel.getSpec().runEdgeLoop(() -> kernel.reduceRows(rows, steps, function, values, results));

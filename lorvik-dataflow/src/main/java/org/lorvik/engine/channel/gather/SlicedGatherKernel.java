@@ -183,9 +183,15 @@ final class SlicedGatherKernel implements GatherKernel {
     if (!VARIANT.isWeighted()) {
       return value;
     }
-    // Absent values are too frequent and too irregular for a branch, so a mask selects the result.
     long bits = doubleToRawLongBits(value);
     long weightBits = getLong(weights, entry);
+    if (VARIANT.isAlwaysDense()) {
+      return bits == ABSENT_BITS || weightBits == SlicedRows.NO_WEIGHT_BITS
+          ? value
+          : REDUCER.normalizeEdgeMessage(
+              function.applyAsDouble(value, longBitsToDouble(weightBits)));
+    }
+    // Absent values are too frequent and too irregular for a branch, so a mask selects the result.
     double message = function.applyAsDouble(value, longBitsToDouble(weightBits));
     long mask =
         maskNonZero(bits ^ ABSENT_BITS) & maskNonZero(weightBits ^ SlicedRows.NO_WEIGHT_BITS);

@@ -26,6 +26,7 @@ class GatherKernelTest {
   void addsEachRowInTheDocumentedOrder(
       @ForAll long seed,
       @ForAll boolean isWeighted,
+      @ForAll boolean isAlwaysDense,
       @ForAll boolean usesBitDeposit,
       @ForAll boolean unpacksSteps) {
     Random random = new Random(seed);
@@ -72,7 +73,8 @@ class GatherKernelTest {
       }
       GatherKernel.getKernel(
               GatherKernelTest.class,
-              new GatherKernel.Variant(Reducer.DOUBLE_SUM, form, isWeighted, usesBitDeposit))
+              new GatherKernel.Variant(
+                  Reducer.DOUBLE_SUM, form, isWeighted, isAlwaysDense, usesBitDeposit))
           .reduceRows(
               sliced,
               steps,
