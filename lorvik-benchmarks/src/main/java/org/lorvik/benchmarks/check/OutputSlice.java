@@ -9,7 +9,6 @@ import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.proto.EdgeDirection;
-import org.lorvik.storage.FileStatus;
 
 /**
  * Hashes of some part files and sums over some partitions, which are stored as JSON and added up.
@@ -37,8 +36,8 @@ final class OutputSlice {
       throws IOException {
     long[] firstIndexes = graph.getFirstVertexIndexes();
     RankReader reader = new RankReader(graph, partitions);
-    for (FileStatus file : output.listPartFiles()) {
-      vertexCount += reader.readFile(output, file);
+    for (int valueCount : output.mapFiles(file -> reader.readFile(output, file))) {
+      vertexCount += valueCount;
     }
     for (int partition = partitions.first(); partition < partitions.end(); partition++) {
       addRanks(
