@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.api.ByteVectorChannel;
 import org.lorvik.api.BytesChannel;
 import org.lorvik.api.BytesMessages;
 import org.lorvik.api.BytesProperty;
@@ -16,10 +17,12 @@ import org.lorvik.api.DoubleAggregator;
 import org.lorvik.api.DoubleChannel;
 import org.lorvik.api.DoubleMessages;
 import org.lorvik.api.DoubleProperty;
+import org.lorvik.api.DoubleVectorChannel;
 import org.lorvik.api.LongAggregator;
 import org.lorvik.api.LongChannel;
 import org.lorvik.api.LongMessages;
 import org.lorvik.api.LongProperty;
+import org.lorvik.api.LongVectorChannel;
 import org.lorvik.api.Vertex;
 import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.graph.Adjacency;
@@ -240,6 +243,21 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   }
 
   @Override
+  public void readCombinedMessage(DoubleVectorChannel channel, double[] target) {
+    ((VectorReader) readers[channel.index()]).readVector(vertex, target);
+  }
+
+  @Override
+  public void readCombinedMessage(LongVectorChannel channel, long[] target) {
+    ((VectorReader) readers[channel.index()]).readVector(vertex, target);
+  }
+
+  @Override
+  public void readCombinedMessage(ByteVectorChannel channel, byte[] target) {
+    ((VectorReader) readers[channel.index()]).readVector(vertex, target);
+  }
+
+  @Override
   public DoubleMessages getMessages(DoubleChannel channel) {
     try {
       return listMessages(channel.index());
@@ -299,6 +317,21 @@ final class VertexCursor extends SuperstepValues implements Vertex {
       recordFailure(failure);
       throw failure;
     }
+  }
+
+  @Override
+  public void sendToNeighbors(DoubleVectorChannel channel, double[] value) {
+    sendVector(channel.index(), ((VectorReader) readers[channel.index()]).convertToWords(value));
+  }
+
+  @Override
+  public void sendToNeighbors(LongVectorChannel channel, long[] value) {
+    sendVector(channel.index(), ((VectorReader) readers[channel.index()]).convertToWords(value));
+  }
+
+  @Override
+  public void sendToNeighbors(ByteVectorChannel channel, byte[] value) {
+    sendVector(channel.index(), ((VectorReader) readers[channel.index()]).convertToWords(value));
   }
 
   @Override
@@ -405,6 +438,15 @@ final class VertexCursor extends SuperstepValues implements Vertex {
   void recordFailure(Throwable failure) {
     latch.recordFailure(failure);
     NativeMemory.fillLongs(activeBits, partition.getWordCount(), 0);
+  }
+
+  private void sendVector(int channel, long[] words) {
+    try {
+      writers[channel].sendVector(vertex, getOutDegree(), words);
+    } catch (Throwable failure) {
+      recordFailure(failure);
+      throw failure;
+    }
   }
 
   private void sendEagerly(int channel, long bits) {

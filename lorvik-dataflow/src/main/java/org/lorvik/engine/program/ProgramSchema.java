@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import org.lorvik.api.ByteVectorChannel;
 import org.lorvik.api.BytesChannel;
 import org.lorvik.api.BytesProperty;
 import org.lorvik.api.ChannelOptions;
@@ -17,10 +19,12 @@ import org.lorvik.api.DoubleAggregator;
 import org.lorvik.api.DoubleChannel;
 import org.lorvik.api.DoubleGlobal;
 import org.lorvik.api.DoubleProperty;
+import org.lorvik.api.DoubleVectorChannel;
 import org.lorvik.api.LongAggregator;
 import org.lorvik.api.LongChannel;
 import org.lorvik.api.LongGlobal;
 import org.lorvik.api.LongProperty;
+import org.lorvik.api.LongVectorChannel;
 import org.lorvik.api.NumberArray;
 import org.lorvik.api.PartitionArray;
 import org.lorvik.api.PartitionChannel;
@@ -48,6 +52,7 @@ public final class ProgramSchema implements Schema {
   private final List<RequiredVertices> unresolvedSets = new ArrayList<>();
   private final ProgramColumns columns;
   private final boolean hasFullPrecision;
+  private final boolean hashesSingleSends;
   private int globalCount;
   private int superstepLimit;
   private boolean isSealed;
@@ -60,6 +65,12 @@ public final class ProgramSchema implements Schema {
   ProgramSchema(ProgramSpec spec) {
     columns = new ProgramColumns(spec);
     hasFullPrecision = spec.getFullPrecision();
+    hashesSingleSends = spec.getHashesSingleSends();
+  }
+
+  /** Returns whether a batch must send per vertex, which gives the digests of earlier releases. */
+  public boolean hashesSingleSends() {
+    return hashesSingleSends;
   }
 
   @Override
@@ -111,6 +122,25 @@ public final class ProgramSchema implements Schema {
         addChannel(
             ChannelSpec.forLabels(
                 name, direction, Objects.checkIndex(label.index(), columns.getPropertyCount()))));
+  }
+
+  @Override
+  public DoubleVectorChannel addDoubleVectorChannel(
+      String name, int width, ChannelOptions options) {
+    return new DoubleVectorChannel(
+        addChannel(ChannelSpec.forVectors(name, options, double.class, width)));
+  }
+
+  @Override
+  public LongVectorChannel addLongVectorChannel(String name, int width, ChannelOptions options) {
+    return new LongVectorChannel(
+        addChannel(ChannelSpec.forVectors(name, options, long.class, width)));
+  }
+
+  @Override
+  public ByteVectorChannel addByteVectorChannel(String name, int width, ChannelOptions options) {
+    return new ByteVectorChannel(
+        addChannel(ChannelSpec.forVectors(name, options, byte.class, width)));
   }
 
   @Override
@@ -167,6 +197,12 @@ public final class ProgramSchema implements Schema {
   public void requireNeighbors(Direction direction) {
     checkOpen("requireNeighbors");
     addEdgeList(direction, /* isWeighted= */ false);
+  }
+
+  @Override
+  public void omitEdgeLists() {
+    checkOpen("omitEdgeLists");
+    requirements.setOmitsEdgeLists(true);
   }
 
   private void addEdgeList(Direction direction, boolean isWeighted) {
@@ -251,6 +287,17 @@ public final class ProgramSchema implements Schema {
   public void readSourceWeights() {
     checkOpen("readSourceWeights");
     requirements.setSourceWeights(true);
+  }
+
+  @Override
+  public SortedMap<String, SourceSet> readSourceTopics() {
+    checkOpen("readSourceTopics");
+    SortedMap<String, SourceSet> topics = columns.readSourceTopics();
+    requirements
+        .setReadsSourceTopics(columns.hasSourceFile())
+        .clearSourceTopics()
+        .addAllSourceTopics(topics.keySet());
+    return topics;
   }
 
   @Override
@@ -366,7 +413,7 @@ public final class ProgramSchema implements Schema {
                 .formatted(other.name(), channel.name()));
       }
     }
-    channels.add(channel);
+    channels.add(hasFullPrecision ? channel : channel.withFactoredLayout());
     return channels.size() - 1;
   }
 

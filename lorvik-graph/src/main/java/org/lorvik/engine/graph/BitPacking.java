@@ -17,14 +17,26 @@ public final class BitPacking {
    */
   public static void packValues(
       long[] values, int start, int end, long address, long bitOffset, int bitCount) {
-    long position = bitOffset >>> 3;
+    // An int offset needs no bounds check, and a batch of fields has far fewer bytes.
+    long first = address + (bitOffset >>> 3);
+    int position = 0;
     int pendingCount = (int) bitOffset & 7;
-    long pending = NativeMemory.getByte(address, position) & ((1L << pendingCount) - 1);
+    long pending = NativeMemory.getByte(first, 0) & ((1L << pendingCount) - 1);
     long carryMask = bitCount == Long.SIZE ? 0 : -1;
-    for (int index = start; index < end; index++) {
+    int pairCount = countPairs(end - start, bitCount);
+    for (int pair = 0; pair < pairCount; pair++) {
+      pending |=
+          (values[start + 2 * pair] | values[start + 2 * pair + 1] << bitCount) << pendingCount;
+      pendingCount += 2 * bitCount;
+      NativeMemory.setLongAtOffset(first, position, pending);
+      position += pendingCount >>> 3;
+      pending >>>= pendingCount & ~7;
+      pendingCount &= 7;
+    }
+    for (int index = start + 2 * pairCount; index < end; index++) {
       pending |= values[index] << pendingCount;
       pendingCount += bitCount;
-      NativeMemory.setLongAtOffset(address, position, pending);
+      NativeMemory.setLongAtOffset(first, position, pending);
       position += pendingCount >>> 3;
       pending = pending >>> (pendingCount & ~7) & carryMask;
       pendingCount &= 7;
@@ -34,10 +46,17 @@ public final class BitPacking {
   /** Reads the fields from {@code bitOffset} on into {@code values[start, end)}. */
   public static void unpackValues(
       long address, long bitOffset, int bitCount, long[] values, int start, int end) {
+    long first = address + (bitOffset >>> 3);
     long mask = getMask(bitCount);
-    long offset = bitOffset;
-    for (int index = start; index < end; index++, offset += bitCount) {
-      values[index] = getBits(address, offset) & mask;
+    int offset = (int) bitOffset & 7;
+    int pairCount = countPairs(end - start, bitCount);
+    for (int pair = 0; pair < pairCount; pair++, offset += 2 * bitCount) {
+      long bits = NativeMemory.getLongAtOffset(first, offset >>> 3) >>> (offset & 7);
+      values[start + 2 * pair] = bits & mask;
+      values[start + 2 * pair + 1] = bits >>> bitCount & mask;
+    }
+    for (int index = start + 2 * pairCount; index < end; index++, offset += bitCount) {
+      values[index] = NativeMemory.getLongAtOffset(first, offset >>> 3) >>> (offset & 7) & mask;
     }
   }
 
@@ -49,6 +68,11 @@ public final class BitPacking {
   /** Returns the width of an unsigned value. */
   public static int countBits(long value) {
     return Long.SIZE - Long.numberOfLeadingZeros(value);
+  }
+
+  /** Returns how many pairs of fields can each be accessed as one field. */
+  private static int countPairs(int count, int bitCount) {
+    return 2 * bitCount <= MAX_UNALIGNED_BITS ? count / 2 : 0;
   }
 
   private static long getBits(long address, long bitOffset) {

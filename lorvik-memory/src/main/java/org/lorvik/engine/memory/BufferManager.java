@@ -117,8 +117,13 @@ public final class BufferManager {
 
   /** Returns whether a quarter of the limit is free, so that an optional index evicts nothing. */
   public boolean hasSpareMemory() {
+    return getUsedBytes() < getLimitBytes() / 4 * 3;
+  }
+
+  /** Returns the size of all buffers, resident or not. */
+  public long getUsedBytes() {
     try (var _ = lock.acquireLock()) {
-      return store.getUsedBytes() < getLimitBytes() / 4 * 3;
+      return store.getUsedBytes();
     }
   }
 
@@ -151,6 +156,13 @@ public final class BufferManager {
   /** Returns a long-lived, uninitialized buffer with one pin. */
   public NativeBuffer allocateBuffer(long size) {
     return createBuffer(size, /* isReusable= */ false);
+  }
+
+  /** Like {@link #allocateBuffer}, for {@code count} longs that equal {@code value}. */
+  public NativeBuffer allocateLongs(int count, long value) {
+    NativeBuffer buffer = allocateBuffer((long) count * Long.BYTES);
+    NativeMemory.fillLongs(buffer.getAddress(), count, value);
+    return buffer;
   }
 
   /** Like {@link #allocateBuffer}, for a short-lived buffer whose memory is reused after it. */

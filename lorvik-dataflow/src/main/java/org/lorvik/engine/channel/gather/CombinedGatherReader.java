@@ -3,7 +3,6 @@ package org.lorvik.engine.channel.gather;
 import org.lorvik.engine.compute.ChannelInput;
 import org.lorvik.engine.compute.CombinedReader;
 import org.lorvik.engine.compute.Partition;
-import org.lorvik.engine.compute.PartitionTopology;
 import org.lorvik.engine.memory.ScratchBuffer;
 
 /** Reduces the rows of a layout in a dense superstep. */
@@ -27,15 +26,9 @@ final class CombinedGatherReader extends CombinedReader {
   @Override
   protected void initializeResults(Partition partition, ChannelInput input) {
     if (input.neighborValues() instanceof Ghosts ghosts) {
-      PartitionTopology topology = partition.getTopology();
       long values = gather.collectValues(partition, ghosts, gatherScratch);
-      reserveResults(topology.getVertexCount());
-      GatherKernel.gatherRows(
-          topology.getLayout(gather.getLayoutKey()).getSlicedRows(),
-          channel,
-          threadIndex,
-          values,
-          results);
+      reserveResults(partition.getTopology().getVertexCount());
+      gather.getOutbox(partition).gatherMessages(threadIndex, values, results);
     } else {
       super.initializeResults(partition, input);
     }

@@ -6,6 +6,7 @@ import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.SectionKind;
@@ -24,29 +25,52 @@ import org.lorvik.storage.StorageOutput;
  *
  * <p>A run whose records are not sorted can only be read whole.
  */
-public final class RunWriter implements BatchSink, AutoCloseable {
+public final class RunWriter implements BatchSink, RowSink, AutoCloseable {
   static final long INDEX_ENTRY_BYTES = 3 * Long.BYTES;
 
   private static final int MAX_BLOCK_BYTES = 16 << 10;
-  private static final int MAX_PAGE_COUNT = 12;
-  private static final int MIN_BLOCKS_PER_PAGE = 64;
+  private static final int MAX_PAGE_COUNT = 48;
+  private static final int MIN_BLOCKS_PER_PAGE = 128;
 
   private final StorageOutput output;
   private final SectionBuilder block;
   private final SectionBuilder index;
   private final int blockBytes;
+  private final int frameCapacity;
+  private final boolean isShuffled;
   private final SortedRun.Builder run = SortedRun.newBuilder().setMinKey(Long.MAX_VALUE);
   private final ColumnEncoder[] encoders = new ColumnEncoder[3];
+  private final RowBatch frame = new RowBatch(PackedColumn.MAX_VALUE_COUNT);
   private boolean isBlockStarted;
 
   /** Starts a run whose blocks suit a sort buffer of {@code memoryBytes}. */
   public RunWriter(SortContext task, long memoryBytes) throws IOException {
-    Arrays.setAll(encoders, _ -> new ColumnEncoder(task.getRequestConcurrency() > 1));
+    this(task, memoryBytes, /* isShuffled= */ true);
+  }
+
+  private RunWriter(SortContext task, long memoryBytes, boolean isShuffled) throws IOException {
+    this.isShuffled = isShuffled;
+    Arrays.setAll(encoders, _ -> new ColumnEncoder(isShuffled && task.getRequestConcurrency() > 1));
     run.setLocation(task.createRunLocation()).setTaskIndex(task.getTaskIndex());
     output = task.getStorage().createFile(run.getLocation(), Durability.TEMPORARY);
     blockBytes = Math.min(MAX_BLOCK_BYTES, RecordSorter.getBlockBytes(memoryBytes));
-    block = new SectionBuilder();
-    index = new SectionBuilder();
+    frameCapacity = getFrameCapacity(memoryBytes);
+    block = new SectionBuilder(task.getBufferManager());
+    index = new SectionBuilder(task.getBufferManager());
+  }
+
+  /**
+   * Starts a run that normally crosses no network, so that its values are only bit-packed from 0.
+   */
+  public static RunWriter createForLocalReader(SortContext task, long memoryBytes)
+      throws IOException {
+    return new RunWriter(task, memoryBytes, /* isShuffled= */ false);
+  }
+
+  /** Returns the most records in a frame of a run for a sort buffer of {@code memoryBytes}. */
+  static int getFrameCapacity(long memoryBytes) {
+    return Math.min(
+        PackedColumn.MAX_VALUE_COUNT, RecordSorter.getBlockBytes(memoryBytes) / Long.BYTES);
   }
 
   /** Writes {@code records}, which are not empty. */
@@ -95,23 +119,52 @@ public final class RunWriter implements BatchSink, AutoCloseable {
   /** Leaves {@code batch} unchanged. */
   @Override
   public void addBatch(RecordBatch batch) throws IOException {
-    run.setMinKey(Math.min(run.getMinKey(), batch.keys[0]))
-        .setMaxKey(batch.keys[batch.count - 1])
-        .setWeighted(run.getWeighted() || batch.isWeighted());
-    int frameRecordCount = Math.min(PackedColumn.MAX_VALUE_COUNT, blockBytes / Long.BYTES);
-    for (int start = 0; start < batch.count; start += frameRecordCount) {
-      if (!isBlockStarted) {
-        isBlockStarted = true;
-        index.appendBytes(batch.keys[start], Long.BYTES);
-      }
-      int end = Math.min(batch.count, start + frameRecordCount);
-      block.appendBytes(end - start, Character.BYTES);
-      encoders[0].appendKeys(batch.keys, start, end, block);
-      encoders[1].appendValues(batch.keys, batch.values, start, end, block);
-      encoders[2].appendColumn(batch.weights, start, end, block);
-      if (block.getSize() >= blockBytes) {
-        finishBlock();
-      }
+    boolean isWeighted = batch.isWeighted();
+    for (int start = 0; start < batch.count; start += frameCapacity) {
+      frame.setRecords(batch, start, Math.min(batch.count, start + frameCapacity), isWeighted);
+      addFrame(frame, null);
+    }
+  }
+
+  /** Leaves {@code rows} unchanged. */
+  @Override
+  public void addRows(RowBatch rows) throws IOException {
+    if (rows.count <= frameCapacity) {
+      addFrame(rows, null);
+      return;
+    }
+    for (int start = 0, row = 0; start < rows.count; start += frameCapacity) {
+      int end = Math.min(rows.count, start + frameCapacity);
+      row = rows.findRow(row, start);
+      frame.setRows(rows, row, rows.findRow(row, end - 1) + 1, start, end);
+      addFrame(frame, null);
+    }
+  }
+
+  /** Writes {@code rows} as one frame. {@code encodedValues}, if any, replace their values. */
+  void addFrame(RowBatch rows, @Nullable RowDeltas encodedValues) throws IOException {
+    run.setMinKey(Math.min(run.getMinKey(), rows.keys[0])).setMaxKey(rows.keys[rows.rowCount - 1]);
+    if (!isBlockStarted) {
+      isBlockStarted = true;
+      index.appendBytes(rows.keys[0], Long.BYTES);
+    }
+    block.appendBytes(rows.count, Character.BYTES);
+    encoders[0].appendKeys(rows, block);
+    if (encodedValues != null) {
+      encodedValues.appendColumn(block);
+    } else if (isShuffled) {
+      encoders[1].appendValues(rows, block);
+    } else {
+      ColumnEncoder.appendUnsignedValues(rows, block);
+    }
+    if (rows.isWeighted) {
+      run.setWeighted(run.getWeighted() || RecordBatch.hasWeights(rows.weights, rows.count));
+      encoders[2].appendColumn(rows.weights, rows.count, block);
+    } else {
+      ColumnEncoder.appendHeader(RecordSink.UNIT_WEIGHT, 0, 0, block);
+    }
+    if (block.getSize() >= blockBytes) {
+      finishBlock();
     }
   }
 

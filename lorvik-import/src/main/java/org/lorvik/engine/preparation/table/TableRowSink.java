@@ -28,6 +28,7 @@ final class TableRowSink implements VertexTable.RowSink, AutoCloseable {
   private static final int ROW_NUMBER_BYTES = 5;
 
   private final PreparationTask task;
+  private final JoinedTable table;
   private final PreparationResult.Builder result = PreparationResult.newBuilder();
   // Only one of these two receives rows and allocates memory.
   private final RecordSorter records;
@@ -40,8 +41,9 @@ final class TableRowSink implements VertexTable.RowSink, AutoCloseable {
 
   TableRowSink(PreparationTask task) {
     this.task = task;
+    table = JoinedTable.forTask(task);
     records = RecordSorter.createForShuffle(task, 12);
-    strings = new StringTable(task.getMemoryBytes(12));
+    strings = new StringTable(task.getBufferManager(), task.getMemoryBytes(12));
     firstStrings =
         task.getState().getFirstStringsList().stream()
             .map(ByteString::toByteArray)
@@ -64,7 +66,7 @@ final class TableRowSink implements VertexTable.RowSink, AutoCloseable {
 
   @Override
   public void addRow(long id, long[] valueBits) throws IOException {
-    JoinedTable.addRecords(records, id, valueBits);
+    table.addRecords(records, id, valueBits);
   }
 
   @Override
@@ -129,9 +131,14 @@ final class TableRowSink implements VertexTable.RowSink, AutoCloseable {
     task.checkCancellation();
     String location = task.createRunLocation();
     int blockBytes = RecordSorter.getBlockBytes(task.getMemoryBytes(12));
-    try (IntArray rowNumbers = new IntArray(strings.getStringCount());
+    try (IntArray rowNumbers = new IntArray(task.getBufferManager(), strings.getStringCount());
         StringFileWriter writer =
-            new StringFileWriter(task.getStorage(), location, Durability.TEMPORARY, blockBytes)) {
+            new StringFileWriter(
+                task.getBufferManager(),
+                task.getStorage(),
+                location,
+                Durability.TEMPORARY,
+                blockBytes)) {
       strings.transferStrings(writer, rowNumbers);
       result
           .addTableRunsBuilder()

@@ -60,6 +60,8 @@ public final class JobDriver {
   private @Nullable JobMaster master;
   private @Nullable StageDriver stages;
   private @Nullable EpochDriver epochs;
+  // The topics with which the program is loaded, or null while it is loading.
+  private @Nullable List<String> programTopics = List.of();
   private ProgramHeap programHeap = ProgramHeap.getDefaultInstance();
   // Lasts until the leader's call returns, so that no new epoch blocks further threads.
   private boolean isOutputHung;
@@ -167,7 +169,10 @@ public final class JobDriver {
     ExecutionState state = machine.getState();
     if (job.getReplicated().hasOutcome() && !(state instanceof Finishing)) {
       machine.enterState(new Finishing());
-    } else if (state instanceof Preparing && epochs != null && job.getReplicated().hasGraph()) {
+    } else if (state instanceof Preparing
+        && programTopics != null
+        && epochs != null
+        && job.getReplicated().hasGraph()) {
       machine.enterState(new Planning());
     }
   }
@@ -197,6 +202,12 @@ public final class JobDriver {
                   : ", which started while this job lacked workers, memory or storage"));
     } else if (!describeHeapShortage().isEmpty()) {
       failures.handleError(ErrorCode.INSUFFICIENT_HEAP, describeHeapShortage());
+    } else if (machine.getState() instanceof Preparing
+        && !getSourceTopics().equals(programTopics)) {
+      // The first stage has found topics, which change the program's declarations.
+      if (programTopics != null) {
+        loadProgram();
+      }
     } else if (machine.getState() instanceof Preparing) {
       Objects.requireNonNull(stages).advanceStages();
     } else if (pinner.advancePinning()) {
@@ -388,18 +399,37 @@ public final class JobDriver {
             job, context, membership, failures, messages, memory, hostSpeeds, requirements);
   }
 
+  private List<String> getSourceTopics() {
+    return job.getReplicated().hasGraph()
+        ? job.getGraph().getSourceTopicsList()
+        : job.getReplicated().getStage().getSourceTopicsList();
+  }
+
   private void loadProgram() {
+    List<String> topics = getSourceTopics();
+    programTopics = null;
+    if (master != null) {
+      master.close();
+    }
     JobMaster newMaster =
         context
             .getConfig()
             .masterFactory()
-            .createMaster(job.getRun().getProgram(), context.getStorage());
+            .createMaster(
+                JobMessages.buildProgram(job.getReplicated()).toBuilder()
+                    .addAllSourceTopics(topics)
+                    .build(),
+                context.getStorage());
     master = newMaster;
     failures.runLeaderWork(
         newMaster::loadProgram,
         requirements -> {
           if (machine.getState() instanceof Initializing) {
             startStages(requirements);
+          }
+          if (machine.getState() instanceof Preparing) {
+            programTopics = topics;
+            Objects.requireNonNull(stages).setRequirements(requirements);
             epochs =
                 new EpochDriver(
                     machine,
