@@ -225,6 +225,7 @@ components:
         location: {type: string}
         vertex_file_location: {type: string}
         undirected: {type: boolean}
+        reverse: {type: boolean}
         partition_count: {type: integer, description: "0 selects a default for the size of the graph"}
         options: {$ref: "#/components/schemas/StringMap", description: "Options of the input format"}
         vertex_order: {type: string, enum: [VERTEX_ORDER_AUTO, VERTEX_ORDER_ID, VERTEX_ORDER_CLUSTERED]}

@@ -57,6 +57,7 @@ class Client:
         parameters: Mapping[str, str | int | float | bool] | None = None,
         jar: Location | None = None,
         undirected: bool = False,
+        reverse: bool = False,
         output_format: Literal["tsv", "csv", "parquet"] = "tsv",
         fields: Mapping[str, object] | None = None,
         name: str = "",
@@ -85,6 +86,8 @@ class Client:
             },
             "output_format": output_format,
         }
+        if reverse:
+            run["input"]["reverse"] = True
         # A parent sorts before its dotted children, so it cannot replace them.
         for path, value in sorted((fields or {}).items()):
             _set_field(run, path, copy.deepcopy(value))

@@ -24,7 +24,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "graph",
-    description = "Lists and deletes stored graphs.",
+    description = "Lists, derives, exports and deletes stored graphs.",
+    subcommands = {ContractCommand.class, UpdateCommand.class, ExportCommand.class},
     synopsisSubcommandLabel = "COMMAND")
 final class GraphCommands {
   @Command(name = "list", description = "Lists stored graphs with their sizes.")
@@ -136,7 +137,10 @@ final class GraphCommands {
                     "vertex_file_location",
                     "input.vertex_file_location",
                     "program.source_file.location",
-                    "program.vertex_values.location")
+                    "program.vertex_values.location",
+                    "mapping.location",
+                    "add_edges.location",
+                    "remove_edges.location")
                 .map(path -> job.options().getOrDefault(path, "")))
         .toList();
   }

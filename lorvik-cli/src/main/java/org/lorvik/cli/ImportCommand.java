@@ -9,7 +9,9 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "import",
-    description = "Converts an edge list to a stored graph, which jobs load without parsing.",
+    description =
+        "Converts an edge list to a stored graph, which jobs load without parsing, or filters or"
+            + " repartitions a stored graph.",
     footer = "%nExample:%n  lorvik import --input edges.txt.gz --output graph")
 final class ImportCommand implements Callable<Integer> {
   @Mixin private InputOptions input = new InputOptions();

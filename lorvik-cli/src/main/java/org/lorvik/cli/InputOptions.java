@@ -3,15 +3,14 @@ package org.lorvik.cli;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.client.JobRequest;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that describe a job's input. */
 final class InputOptions {
-  private static final List<String> VERTEX_ORDERS = List.of("auto", "id", "clustered");
 
   @Option(
       names = "--input",
@@ -33,20 +32,10 @@ final class InputOptions {
   @Option(names = "--undirected", description = "Each line is an edge in both directions.")
   private boolean isUndirected;
 
-  @Option(
-      names = "--partitions",
-      paramLabel = "P",
-      converter = Converters.PositiveInteger.class,
-      description = "The partition count. Default: derived from the graph's size.")
-  private int partitionCount;
+  @Option(names = "--reverse", description = "Reverse every edge.")
+  private boolean isReversed;
 
-  @Option(
-      names = "--vertex-order",
-      paramLabel = "ORDER",
-      description =
-          "id (partitions are id ranges), clustered (linked vertices share a partition) or auto"
-              + " (clustered if that reduces traffic). Default: auto.")
-  private String vertexOrder = "auto";
+  @Mixin private PartitionOptions partitions = new PartitionOptions();
 
   @Option(
       names = "--format",
@@ -87,7 +76,7 @@ final class InputOptions {
 
   /** Sets the input's fields under {@code path}. */
   void addFields(JobRequest request, String path) {
-    UsageException.checkChoice("--vertex-order", vertexOrder, VERTEX_ORDERS);
+    partitions.addFields(request, path);
     Map<String, String> options = parseOptions("--input-option", formatOptions);
     if (format != null) {
       addOption(options, "format", format);
@@ -108,9 +97,10 @@ final class InputOptions {
     }
     request
         .setField(path + ".vertex_file_location", vertexFileLocation)
-        .setField(path + ".undirected", isUndirected)
-        .setField(path + ".partition_count", partitionCount)
-        .setField(path + ".vertex_order", "VERTEX_ORDER_" + vertexOrder.toUpperCase(Locale.ROOT));
+        .setField(path + ".undirected", isUndirected);
+    if (isReversed) {
+      request.setField(path + ".reverse", true);
+    }
     if (!options.isEmpty()) {
       request.setField(path + ".options", options);
     }

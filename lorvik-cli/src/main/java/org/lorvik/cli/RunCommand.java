@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
 final class RunCommand implements Callable<Integer> {
   private static final List<String> ROUTINGS = List.of("auto", "direct", "grid");
   private static final List<String> DELIVERIES = List.of("auto", "early", "late");
-  private static final List<String> OUTPUT_FORMATS = List.of("tsv", "csv", "parquet");
+  static final List<String> OUTPUT_FORMATS = List.of("tsv", "csv", "parquet");
 
   @Mixin private InputOptions input = new InputOptions();
 

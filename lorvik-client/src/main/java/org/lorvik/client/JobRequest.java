@@ -29,7 +29,41 @@ public final class JobRequest {
         .setField("run.input.location", inputLocation);
   }
 
-  /** Converts an edge list to a stored graph. */
+  /** Merges the vertices of a stored graph that have the same {@code host} or {@code domain}. */
+  public static JobRequest createContraction(
+      String graphLocation, String by, String outputLocation) {
+    return new JobRequest(outputLocation)
+        .setField("contract_graph.location", graphLocation)
+        .setField("contract_graph.by", by);
+  }
+
+  /** Merges the vertices of a stored graph that have the same label in a table. */
+  public static JobRequest createMappedContraction(
+      String graphLocation, String mappingLocation, String outputLocation) {
+    return new JobRequest(outputLocation)
+        .setField("contract_graph.location", graphLocation)
+        .setField("contract_graph.mapping.location", mappingLocation);
+  }
+
+  /**
+   * Writes a stored graph with the changes of {@link #setAddedEdges} and {@link #setRemovedEdges}.
+   */
+  public static JobRequest createUpdate(String graphLocation, String outputLocation) {
+    return new JobRequest(outputLocation).setField("update_graph.location", graphLocation);
+  }
+
+  /**
+   * Writes a stored graph as an edge list in the format {@code tsv}, {@code csv} or {@code
+   * parquet}.
+   */
+  public static JobRequest createExport(
+      String graphLocation, String format, String outputLocation) {
+    return new JobRequest(outputLocation)
+        .setField("export_graph.location", graphLocation)
+        .setField("export_graph.output_format", format);
+  }
+
+  /** Converts an edge list to a stored graph, or filters or repartitions a stored graph. */
   public static JobRequest createImport(String inputLocation, String outputLocation) {
     return new JobRequest(outputLocation).setField("import_graph.location", inputLocation);
   }
@@ -63,7 +97,22 @@ public final class JobRequest {
 
   /** Sets an option of the input of a run or an import, such as {@code filter}. */
   public JobRequest setInputOption(String name, String value) {
-    return setField((json.has("run") ? "run.input" : "import_graph") + ".options." + name, value);
+    return setField(getInputPath() + ".options." + name, value);
+  }
+
+  /** Sets whether a run or an import reverses every edge of its input. */
+  public JobRequest setReverse(boolean isReversed) {
+    return setField(getInputPath() + ".reverse", isReversed);
+  }
+
+  /** Sets the edges that an update adds, and their input options. */
+  public JobRequest setAddedEdges(String location, Map<String, String> options) {
+    return setField("update_graph.add_edges", Map.of("location", location, "options", options));
+  }
+
+  /** Sets the edges that an update removes first, and their input options. */
+  public JobRequest setRemovedEdges(String location, Map<String, String> options) {
+    return setField("update_graph.remove_edges", Map.of("location", location, "options", options));
   }
 
   /** Sets the table of source ids, and whether the job may skip those that the graph lacks. */
@@ -106,6 +155,10 @@ public final class JobRequest {
 
   public String toJson() {
     return json.toString();
+  }
+
+  private String getInputPath() {
+    return json.has("run") ? "run.input" : "import_graph";
   }
 
   String getSubmissionKey() {

@@ -91,6 +91,12 @@ public final class LocalJob {
     return this;
   }
 
+  /** Sets whether every edge is reversed, like {@code --reverse}. */
+  public LocalJob setReverse(boolean reverse) {
+    run.getInputBuilder().setReverse(reverse);
+    return this;
+  }
+
   /** Sets whether each edge counts in both directions, like {@code --undirected}. */
   public LocalJob setUndirected(boolean undirected) {
     run.getInputBuilder().setUndirected(undirected);

@@ -39,12 +39,15 @@ public record ResolvedLocations(
 
   /** Returns the locations of the graph and the tables, with "" for each that is not set. */
   public static List<String> listInputs(JobSpec spec) {
-    InputSpec input = spec.hasRun() ? spec.getRun().getInput() : spec.getImportGraph();
+    InputSpec input = JobSpecs.getInput(spec);
     return List.of(
         input.getLocation(),
         input.getVertexFileLocation(),
         spec.getRun().getProgram().getSourceFile().getLocation(),
-        spec.getRun().getProgram().getVertexValues().getLocation());
+        spec.getRun().getProgram().getVertexValues().getLocation(),
+        spec.getContractGraph().getMapping().getLocation(),
+        spec.getUpdateGraph().getAddEdges().getLocation(),
+        spec.getUpdateGraph().getRemoveEdges().getLocation());
   }
 
   /** Like {@link #resolveJob}. Skips the empty elements of {@code inputLocations}. */

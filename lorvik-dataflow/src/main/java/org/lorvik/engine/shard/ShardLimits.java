@@ -16,7 +16,7 @@ final class ShardLimits {
 
   static void checkShard(StoredGraph graph, List<ShardChannel> channels, ShardAssignment shard) {
     SectionTable vertices = graph.getAdjacencyTable(EdgeDirection.OUT);
-    checkCount(vertices, vertices.getPartitionIdKind(), "vertices", shard);
+    checkCount(vertices, SectionKind.DEGREES, "vertices", shard);
     for (ShardChannel channel : channels) {
       channel.checkCounts((table, kind, name) -> checkCount(table, kind, name, shard));
     }

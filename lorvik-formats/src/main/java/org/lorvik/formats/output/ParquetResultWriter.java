@@ -13,7 +13,6 @@ import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.WriterConfig;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
@@ -34,12 +33,17 @@ final class ParquetResultWriter implements OutputFile {
     channel = Channels.newChannel(output);
   }
 
-  static void writeFile(OutputStream output, List<String> names, List<ResultColumn> columns)
+  static void writeFile(
+      OutputStream output,
+      List<String> names,
+      List<ResultColumn> columns,
+      long maxRowCount,
+      ResultWriter.RowGroups groups)
       throws IOException {
     long valueBytes = 0;
     long batchBytes = 0;
     for (ResultColumn column : columns) {
-      valueBytes += column.segments().stream().mapToLong(MemorySegment::byteSize).sum();
+      valueBytes += maxRowCount * Long.BYTES;
       if (column instanceof ResultColumn.Strings) {
         valueBytes += ROW_GROUP_BYTES;
         batchBytes += ResultBatch.MAX_TEXT_BYTES;
@@ -51,13 +55,17 @@ final class ParquetResultWriter implements OutputFile {
             "Parquet output",
             3 * Math.min(valueBytes, ROW_GROUP_BYTES) + batchBytes,
             () -> {
-              writeRowGroups(output, names, columns);
+              writeRowGroups(output, names, columns, groups);
               return true;
             });
   }
 
   private static void writeRowGroups(
-      OutputStream output, List<String> names, List<ResultColumn> columns) throws IOException {
+      OutputStream output,
+      List<String> names,
+      List<ResultColumn> columns,
+      ResultWriter.RowGroups groups)
+      throws IOException {
     FileSchema.Builder builder = FileSchema.builder("result");
     for (int column = 0; column < columns.size(); column++) {
       builder = addColumn(builder, names.get(column), columns.get(column));
@@ -75,7 +83,7 @@ final class ParquetResultWriter implements OutputFile {
         ParquetFileWriter writer =
             ParquetFileWriter.create(new ParquetResultWriter(output), schema, context, config)) {
       ResultBatch.forEachBatch(
-          columns,
+          groups,
           batches ->
               writer
                   .columnWriter()

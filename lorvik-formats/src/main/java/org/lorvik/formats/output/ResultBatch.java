@@ -80,8 +80,13 @@ final class ResultBatch {
         : MAX_ROW_COUNT;
   }
 
+  static void forEachBatch(ResultWriter.RowGroups groups, Consumer consumer) throws IOException {
+    groups.scanGroups(columns -> forEachBatch(columns, consumer));
+  }
+
   /** The batches ignore the segments' bounds, which depend on the placement. */
-  static void forEachBatch(List<ResultColumn> columns, Consumer consumer) throws IOException {
+  private static void forEachBatch(List<ResultColumn> columns, Consumer consumer)
+      throws IOException {
     int maxRowCount = columns.stream().mapToInt(ResultBatch::getMaxRowCount).min().orElseThrow();
     long totalCount =
         columns.getFirst().segments().stream().mapToLong(MemorySegment::byteSize).sum()

@@ -9,6 +9,16 @@ import java.util.List;
 
 /** Writes a job's result from columns with segments of equal sizes. */
 public final class ResultWriter {
+  /** Receives consecutive rows as columns, which are valid during the call. */
+  public interface GroupSink {
+    void addRows(List<ResultColumn> columns) throws IOException;
+  }
+
+  /** Produces the rows of one file. */
+  public interface RowGroups {
+    void scanGroups(GroupSink sink) throws IOException;
+  }
+
   private ResultWriter() {}
 
   /** Writes one complete file, with its header or footer. Does not flush or close the stream. */
@@ -32,8 +42,21 @@ public final class ResultWriter {
                 .formatted(idSizes, valueSizes));
       }
     }
+    long rowCount = idSizes.stream().mapToLong(Long::longValue).sum() / Long.BYTES;
+    writeRowGroups(output, names, columns, rowCount, sink -> sink.addRows(columns), format);
+  }
+
+  /** Writes one file from groups of rows. {@code columns} give only the types. */
+  public static void writeRowGroups(
+      OutputStream output,
+      List<String> names,
+      List<ResultColumn> columns,
+      long maxRowCount,
+      RowGroups groups,
+      OutputFormat format)
+      throws IOException {
     if (format == OutputFormat.PARQUET) {
-      ParquetResultWriter.writeFile(output, names, columns);
+      ParquetResultWriter.writeFile(output, names, columns, maxRowCount, groups);
       return;
     }
     TextOutput text = new TextOutput(output);
@@ -45,7 +68,7 @@ public final class ResultWriter {
       }
     }
     ResultBatch.forEachBatch(
-        columns,
+        groups,
         batches -> {
           for (int row = 0; row < batches[0].values.length; row++) {
             appendField(text, batches[0], row, format);

@@ -70,6 +70,10 @@ public final class IdMap {
       return count;
     }
 
+    public long getId(int position) {
+      return NativeMemory.getLong(ids, position);
+    }
+
     /** Returns the dense index of the range's id at {@code position}. */
     public long getIndex(int position) {
       return indexes == 0 ? firstRank + position : NativeMemory.getLong(indexes, position);

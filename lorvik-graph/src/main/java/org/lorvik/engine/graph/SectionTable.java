@@ -70,7 +70,7 @@ public final class SectionTable {
   }
 
   public int getVertexCount(int partition) {
-    return getElementCount(getPartitionIdKind(), partition);
+    return getElementCount(SectionKind.DEGREES, partition);
   }
 
   /** Returns each partition's first dense index, followed by the vertex count. */

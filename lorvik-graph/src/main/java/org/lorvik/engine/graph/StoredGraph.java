@@ -42,9 +42,12 @@ public final class StoredGraph {
   private final long[] firstVertexIndexes;
   private final PartitionIndex partitionIndex;
   private final long edgeCount;
+  private final boolean isReversed;
   private final @Nullable StringDictionary dictionary;
 
-  private StoredGraph(GraphProperties properties, Map<String, SectionTable> tablesByName) {
+  private StoredGraph(
+      GraphProperties properties, Map<String, SectionTable> tablesByName, boolean isReversed) {
+    this.isReversed = isReversed;
     this.properties = properties;
     this.tablesByName = tablesByName;
     SectionTable table = getTable(GRAPH_NAME);
@@ -111,7 +114,8 @@ public final class StoredGraph {
     }
     return new StoredGraph(
         properties.toBuilder().putAllInputSummary(descriptor.getTableSummaryMap()).build(),
-        tablesByName);
+        tablesByName,
+        descriptor.getReversed());
   }
 
   public static GraphManifest readManifest(Storage storage, String location) throws IOException {
@@ -251,7 +255,9 @@ public final class StoredGraph {
 
   public VertexTable loadVertices(int partition) throws IOException {
     return OwnedBuffers.runLoader(
-        buffers -> new VertexTable(buffers, getTable(GRAPH_NAME), partition));
+        buffers ->
+            new VertexTable(
+                buffers, getTable(GRAPH_NAME), getAdjacencyTable(EdgeDirection.OUT), partition));
   }
 
   public Adjacency loadAdjacency(int partition, EdgeDirection outOrIn, boolean withWeights)
@@ -303,12 +309,21 @@ public final class StoredGraph {
     if (outOrIn == EdgeDirection.BOTH) {
       throw new IllegalArgumentException("outOrIn is BOTH, expected OUT or IN");
     }
-    return getTable(outOrIn == EdgeDirection.OUT || isUndirected() ? GRAPH_NAME : IN_EDGES_NAME);
+    return getTable(
+        getStoredDirection(outOrIn) == EdgeDirection.OUT || isUndirected()
+            ? GRAPH_NAME
+            : IN_EDGES_NAME);
   }
 
   /** Returns the sections of a layout. */
   public SectionTable getLayoutTable(LayoutKey key) {
-    return getTable(getLayoutName(normalizeKey(key)));
+    return getTable(getStoredLayoutName(key));
+  }
+
+  /** Returns the manifest name of the layout that serves {@code key}, also on a reversed graph. */
+  public String getStoredLayoutName(LayoutKey key) {
+    return getLayoutName(
+        normalizeKey(key.toBuilder().setDirection(getStoredDirection(key.getDirection())).build()));
   }
 
   /** Returns whether some sections are stored outside the local file system. */
@@ -326,6 +341,13 @@ public final class StoredGraph {
     return tablesByName.values().stream()
         .flatMap(table -> table.streamSectionsOfLoadedColumns(range))
         .toList();
+  }
+
+  private EdgeDirection getStoredDirection(EdgeDirection direction) {
+    if (!isReversed || direction == EdgeDirection.BOTH) {
+      return direction;
+    }
+    return direction == EdgeDirection.OUT ? EdgeDirection.IN : EdgeDirection.OUT;
   }
 
   private SectionTable getTable(String name) {

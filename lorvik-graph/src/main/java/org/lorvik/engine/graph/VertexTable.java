@@ -18,12 +18,13 @@ public final class VertexTable implements AutoCloseable {
   private NativeBuffer ids;
   private volatile long idsAddress;
 
-  VertexTable(OwnedBuffers buffers, SectionTable table, int partition) throws IOException {
+  VertexTable(OwnedBuffers buffers, SectionTable table, SectionTable outEdges, int partition)
+      throws IOException {
     this.buffers = buffers;
     vertexCount = table.getVertexCount(partition);
     ids = buffers.addBuffer(table.loadSection(table.getPartitionIdKind(), partition));
     idsGroup = buffers.groupNewBuffers();
-    outDegreesAddress = buffers.loadPayload(table, SectionKind.DEGREES, partition);
+    outDegreesAddress = buffers.loadPayload(outEdges, SectionKind.DEGREES, partition);
     outDegreesGroup = buffers.groupNewBuffers();
   }
 

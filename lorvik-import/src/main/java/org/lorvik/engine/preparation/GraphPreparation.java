@@ -19,6 +19,8 @@ import org.lorvik.engine.preparation.adjacency.FusedExports;
 import org.lorvik.engine.preparation.adjacency.GeneratedAdjacencyStage;
 import org.lorvik.engine.preparation.chunk.ChunkStage;
 import org.lorvik.engine.preparation.chunk.StringInputStage;
+import org.lorvik.engine.preparation.derived.Derivation;
+import org.lorvik.engine.preparation.derived.GraphReadStage;
 import org.lorvik.engine.preparation.generate.GenerateStage;
 import org.lorvik.engine.preparation.layout.ExportStage;
 import org.lorvik.engine.preparation.layout.HubStage;
@@ -147,12 +149,22 @@ public final class GraphPreparation implements StageRunner {
         && state.getEdgeCount() <= MAX_INLINE_EDGE_COUNT
         && state.getPhase() != PreparationPhase.READ_INPUT
         && state.getPhase() != PreparationPhase.READ_TABLE
+        && state.getPhase() != PreparationPhase.DERIVE_GRAPH
+        && state.getPhase() != PreparationPhase.READ_GRAPH
         && state.getPhase() != PreparationPhase.READ_STRING_INPUT;
   }
 
   private NextStep finishStage(
       TaskContext context, PreparationState state, PreparationResult results) throws IOException {
     PreparationTask planner = createPlanner(context, state);
+    return state.hasDerivation()
+        ? Derivation.finishStage(planner, () -> finishStage(planner, results))
+        : finishStage(planner, results);
+  }
+
+  private static NextStep finishStage(PreparationTask planner, PreparationResult results)
+      throws IOException {
+    PreparationState state = planner.getState();
     checkListings(planner);
     NextStep next = getStage(state).finishStage(planner, results);
     if (next instanceof NextStep.PlanLayouts(var graph)) {
@@ -178,7 +190,9 @@ public final class GraphPreparation implements StageRunner {
     Enum<?> step =
         state.getPhase() == PreparationPhase.CLUSTER_VERTICES
             ? state.getClustering().getStep()
-            : state.getPhase();
+            : state.getPhase() == PreparationPhase.DERIVE_GRAPH
+                ? state.getDerivation().getStage().getKind()
+                : state.getPhase();
     Stage.Builder stage =
         Stage.newBuilder()
             .setName(step.name().toLowerCase(Locale.ROOT).replace('_', ' '))
@@ -206,6 +220,8 @@ public final class GraphPreparation implements StageRunner {
               tasks.map(task -> ~state.getInputChunks(state.getTaskBounds(task)).getTaskIndex());
           case READ_INPUT,
               READ_STRING_INPUT,
+              DERIVE_GRAPH,
+              READ_GRAPH,
               BUILD_CHUNKS,
               BUILD_STRING_CHUNKS,
               WRITE_ADJACENCY,
@@ -253,6 +269,8 @@ public final class GraphPreparation implements StageRunner {
       case FIND_HUBS -> new HubStage();
       case BUILD_EXPORTS -> new ExportStage();
       case BUILD_ROWS -> new RowStage();
+      case DERIVE_GRAPH -> new Derivation.Stages();
+      case READ_GRAPH -> new GraphReadStage();
       case READ_TABLE -> new TableInputStage();
       case MATCH_TABLE_STRINGS -> new TableMatchStage();
       case JOIN_TABLE -> new TableJoinStage();

@@ -2,30 +2,25 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import java.util.Collections;
-import org.lorvik.engine.graph.ManifestFile;
+import java.util.Optional;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.preparation.derived.Derivation;
 import org.lorvik.engine.preparation.generate.GenerateStage;
 import org.lorvik.engine.preparation.read.InputSplits;
 import org.lorvik.engine.preparation.read.PartitionSampler;
-import org.lorvik.engine.preparation.task.Manifests;
 import org.lorvik.engine.preparation.task.NextStep;
 import org.lorvik.engine.preparation.task.PreparationTask;
+import org.lorvik.engine.preparation.task.StoredInputs;
 import org.lorvik.engine.proto.GraphDescriptor;
-import org.lorvik.engine.proto.GraphManifest;
 import org.lorvik.engine.proto.GraphProperties;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.JobSpec;
-import org.lorvik.engine.proto.ManifestReference;
 import org.lorvik.engine.proto.VertexOrder;
-import org.lorvik.storage.FileStatus;
-import org.lorvik.storage.Storage;
 
 /** Checks a job's input and options, and plans its first stage. */
 final class JobPlanner {
-  private static final String GRAPH_FILE_PATTERN = "graph-(ids|edges)-\\d{5}-[0-9a-f]{16}-.*";
-
   private JobPlanner() {}
 
   static NextStep planFirstStage(PreparationTask planner) throws IOException {
@@ -42,38 +37,24 @@ final class JobPlanner {
     if (spec.hasGenerate()) {
       return GenerateStage.planGeneration(context);
     }
-    Storage storage = context.storage();
-    ManifestReference reference =
-        Manifests.createSharedReference(StoredGraph.GRAPH_NAME, input.getLocation());
-    // GraphInput reports a missing input: some formats name their files by a common prefix.
-    if (!storage.getStatus(input.getLocation()).map(FileStatus::isDirectory).orElse(false)) {
-      return InputSplits.planImport(context, input);
+    if (!spec.hasRun() && (!spec.hasImportGraph() || input.getReverse())) {
+      return Derivation.planJob(planner);
     }
-    if (storage.getStatus(reference.getLocation()).isEmpty()) {
-      if (storage.listByPrefix(input.getLocation(), "graph-").stream()
-          .anyMatch(file -> file.getName().matches(GRAPH_FILE_PATTERN))) {
-        throw new JobFailedException(
-            "file " + reference.getLocation() + " is missing; import the graph again");
-      }
+    Optional<GraphDescriptor> graph =
+        StoredInputs.findGraph(context.storage(), input.getLocation());
+    if (graph.isEmpty()) {
       return InputSplits.planImport(context, input);
     }
     if (!spec.hasRun()) {
-      throw new JobFailedException("input " + input.getLocation() + " is already a stored graph");
+      return Derivation.planJob(planner);
     }
-    ManifestFile manifestFile = ManifestFile.readFile(storage, reference.getLocation());
-    GraphManifest manifest = manifestFile.manifest();
-    checkStoredOptions(input, manifest);
-    return LayoutPlanner.planLayouts(
-        planner,
-        GraphDescriptor.newBuilder()
-            .setGraphIdentity(manifest.getGraphIdentity())
-            .addManifests(reference.toBuilder().setChecksum(manifestFile.checksum()))
-            .build());
+    checkStoredOptions(input, planner.openGraph(graph.get()));
+    return LayoutPlanner.planLayouts(planner, graph.get());
   }
 
-  private static void checkStoredOptions(InputSpec input, GraphManifest manifest) {
-    GraphProperties properties = manifest.getProperties();
-    boolean isClustered = StoredGraph.isClustered(manifest);
+  private static void checkStoredOptions(InputSpec input, StoredGraph graph) {
+    GraphProperties properties = graph.getProperties();
+    boolean isClustered = graph.getIdMap().isClustered();
     String conflict;
     int partitionCount = properties.getFirstVertexIdsCount();
     if (input.getPartitionCount() != 0 && input.getPartitionCount() != partitionCount) {

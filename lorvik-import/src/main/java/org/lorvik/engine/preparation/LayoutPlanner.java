@@ -73,27 +73,33 @@ final class LayoutPlanner {
         return TableInputStage.planStage(table, graph, descriptor.build());
       }
     }
+    boolean needsReversal =
+        planner.getInput().getReverse() && !graph.isUndirected() && !descriptor.getReversed();
     boolean needsInEdges =
-        Stream.concat(
-                requirements.getLayoutsList().stream()
-                    .filter(
-                        key ->
-                            !(PartitionEdges.isMirrored(key)
-                                && requirements.getHasOnlyLabelModes())),
-                requirements.getEdgeListsList().stream())
-            .anyMatch(key -> graph.normalizeKey(key).getDirection() != EdgeDirection.OUT);
+        needsReversal
+            || Stream.concat(
+                    requirements.getLayoutsList().stream()
+                        .filter(
+                            key ->
+                                !(PartitionEdges.isMirrored(key)
+                                    && requirements.getHasOnlyLabelModes())),
+                    requirements.getEdgeListsList().stream())
+                .anyMatch(key -> graph.normalizeKey(key).getDirection() != EdgeDirection.OUT);
     if (needsInEdges && !findManifest(StoredGraph.IN_EDGES_NAME)) {
       return planStage(
           PreparationPhase.TRANSPOSE_EDGES,
           StoredGraph.IN_EDGES_NAME,
           LayoutKey.getDefaultInstance());
     }
+    if (needsReversal) {
+      return planLayouts(planner, descriptor.setReversed(true).build());
+    }
     for (LayoutKey requiredKey : requirements.getLayoutsList()) {
       LayoutKey key = graph.normalizeKey(requiredKey);
-      if (!findManifest(StoredGraph.getLayoutName(key))) {
+      if (!findManifest(graph.getStoredLayoutName(key))) {
         return planStage(
             key.getCounted() ? PreparationPhase.FIND_HUBS : PreparationPhase.BUILD_EXPORTS,
-            StoredGraph.getLayoutName(key),
+            graph.getStoredLayoutName(key),
             key);
       }
     }

@@ -192,8 +192,7 @@ final class TestCluster implements StageRunner {
     return runner.planNextStage(context, stage, results);
   }
 
-  private StagePlan runJob(JobSpec.Builder spec, GraphRequirements requirements)
-      throws IOException {
+  StagePlan runJob(JobSpec.Builder spec, GraphRequirements requirements) throws IOException {
     return new SequentialStageDriver(this, Runnable::run)
         .runStages(createContext(spec, requirements, taskMemoryBytes));
   }

@@ -23,6 +23,9 @@ final class JobOptions {
     }
     addFields(options, "", spec.getImportGraph().toBuilder().clearLocation().build());
     addFields(options, "", spec.getGenerate());
+    addFields(options, "", spec.getContractGraph().toBuilder().clearLocation().build());
+    addFields(options, "", spec.getUpdateGraph().toBuilder().clearLocation().build());
+    addFields(options, "", spec.getExportGraph().toBuilder().clearLocation().build());
     for (String name : List.of("checkpoint_interval", "peer_checkpoint_interval")) {
       options.replace(name, Integer.toString(CheckpointIntervals.AUTOMATIC), "auto");
     }

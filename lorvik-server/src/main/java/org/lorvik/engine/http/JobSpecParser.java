@@ -9,13 +9,17 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.job.TopValues;
+import org.lorvik.engine.proto.ContractSpec;
 import org.lorvik.engine.proto.DeliveryTiming;
+import org.lorvik.engine.proto.ExportSpec;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.ProgramSpec;
 import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.Routing;
 import org.lorvik.engine.proto.RunSpec;
+import org.lorvik.engine.proto.TableSpec;
+import org.lorvik.engine.proto.UpdateSpec;
 import org.lorvik.engine.proto.VertexOrder;
 import org.lorvik.formats.input.InvalidInputException;
 import org.lorvik.formats.input.reader.GraphInput;
@@ -48,8 +52,14 @@ final class JobSpecParser {
       case GENERATE -> checkNonNegative("partition_count", spec.getGenerate().getPartitionCount());
       case IMPORT_GRAPH -> normalizeInput(spec.getImportGraphBuilder());
       case RUN -> normalizeRun(spec.getRunBuilder(), json);
+      case CONTRACT_GRAPH -> normalizeContraction(spec.getContractGraphBuilder());
+      case UPDATE_GRAPH -> normalizeUpdate(spec.getUpdateGraphBuilder());
+      case EXPORT_GRAPH -> normalizeExport(spec.getExportGraphBuilder());
       case ACTION_NOT_SET ->
-          checkCondition(false, "one of run, import_graph and generate is required");
+          checkCondition(
+              false,
+              "one of run, import_graph, generate, contract_graph, update_graph and export_graph is"
+                  + " required");
     }
     return spec.build();
   }
@@ -93,6 +103,57 @@ final class JobSpecParser {
     checkCondition(
         run.getCheckpointInterval() != 0 || run.getPeerCheckpointInterval() == 0,
         "peer_checkpoint_interval needs the message log, which checkpoint_interval 0 turns off");
+  }
+
+  private static void normalizeContraction(ContractSpec.Builder contraction) {
+    contraction.setLocation(normalizeLocation("location", contraction.getLocation()));
+    checkNonNegative("partition_count", contraction.getPartitionCount());
+    checkCondition(
+        contraction.getVertexOrder() != VertexOrder.UNRECOGNIZED, "vertex_order is unknown");
+    checkCondition(
+        contraction.hasMapping() == contraction.getBy().isEmpty(),
+        "exactly one of by and mapping is required");
+    if (contraction.hasMapping()) {
+      TableSpec.Builder mapping = contraction.getMappingBuilder();
+      mapping.setLocation(normalizeLocation("mapping.location", mapping.getLocation()));
+      checkOptions(() -> VertexTableInput.checkOptions(mapping.getOptionsMap()));
+    } else {
+      checkCondition(
+          contraction.getBy().matches("host|domain"),
+          "by must be host or domain, but is '" + contraction.getBy() + "'");
+    }
+  }
+
+  private static void normalizeUpdate(UpdateSpec.Builder update) {
+    update.setLocation(normalizeLocation("location", update.getLocation()));
+    checkCondition(
+        update.hasAddEdges() || update.hasRemoveEdges(), "add_edges or remove_edges is required");
+    if (update.hasAddEdges()) {
+      normalizeEdges("add_edges", update.getAddEdgesBuilder());
+    }
+    if (update.hasRemoveEdges()) {
+      normalizeEdges("remove_edges", update.getRemoveEdgesBuilder());
+    }
+    for (String name : update.getOptionsMap().keySet()) {
+      checkCondition(
+          name.matches("drop_self_loops|drop_duplicate_edges|duplicate_weight"),
+          "the options of an update are drop_self_loops, drop_duplicate_edges and duplicate_weight,"
+              + " but '"
+              + name
+              + "' is set");
+    }
+    checkOptions(() -> GraphInput.checkOptions(update.getOptionsMap(), false, false));
+  }
+
+  private static void normalizeEdges(String name, TableSpec.Builder edges) {
+    edges.setLocation(normalizeLocation(name + ".location", edges.getLocation()));
+    checkOptions(() -> GraphInput.checkOptions(edges.getOptionsMap(), false, false));
+  }
+
+  private static void normalizeExport(ExportSpec.Builder export) {
+    export.setLocation(normalizeLocation("location", export.getLocation()));
+    export.setOutputFormat(
+        OutputFormat.parseName(export.getOutputFormat()).name().toLowerCase(Locale.ROOT));
   }
 
   private static void normalizeTables(ProgramSpec.Builder program) {

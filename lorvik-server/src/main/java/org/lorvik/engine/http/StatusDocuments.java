@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.client.ClusterStatus;
 import org.lorvik.client.JobState;
 import org.lorvik.client.JobStatus;
+import org.lorvik.engine.job.JobSpecs;
 import org.lorvik.engine.proto.ErrorCode;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.PartitionStatus;
@@ -71,11 +72,10 @@ final class StatusDocuments {
         job.getLacksMemory(),
         job.getSuperstep(),
         convertCheckpoint(job.getCheckpointSuperstep()),
-        spec.hasRun() ? "run" : spec.hasGenerate() ? "generate" : "import",
+        JobSpecs.getActionName(spec),
         convertText(spec.getRun().getProgram().getClassName()),
         new TreeMap<>(spec.getRun().getProgram().getParametersMap()),
-        convertText(
-            (spec.hasRun() ? spec.getRun().getInput() : spec.getImportGraph()).getLocation()),
+        convertText(JobSpecs.getInput(spec).getLocation()),
         spec.getOutputLocation(),
         JobOptions.listOptions(spec),
         job.getSubmitTimeMs(),

@@ -116,12 +116,14 @@ public final class ParquetVertexRows {
             "several columns are named '" + column.fieldPath() + "'; rename them");
       }
       if (column.maxRepetitionLevel() > 0
-          || !(index == 0 ? ParquetColumn.isId(column) : ParquetColumn.isNumber(column))) {
+          || !(index == 0 || table.hasTextColumn()
+              ? ParquetColumn.isId(column)
+              : ParquetColumn.isNumber(column))) {
         throw file.createError(
             "column '%s' must hold one %s per row, but is %s%s"
                 .formatted(
                     column.fieldPath(),
-                    index == 0 ? "id" : "number",
+                    index == 0 || table.hasTextColumn() ? "id" : "number",
                     "a list of ".repeat(column.maxRepetitionLevel()),
                     column));
       }
@@ -134,7 +136,11 @@ public final class ParquetVertexRows {
     values.forEach(ColumnValues::loadBatch);
     for (int row = 0; row < rowCount; row++, rowNumber++) {
       for (int column = 0; column < values.size(); column++) {
-        valueBits[column] = table.checkValue(column, readValue(column, row));
+        if (table.hasTextColumn()) {
+          sink.setText(values.get(column).getStringId(row));
+        } else {
+          valueBits[column] = table.checkValue(column, readValue(column, row));
+        }
       }
       if (table.idType() == IdType.STRING) {
         sink.addRow(ids.getStringId(row), valueBits);

@@ -16,23 +16,31 @@ public interface VertexTable {
   boolean requiresNonNegativeValues();
 
   /**
-   * A column of doubles or of signed 64-bit integers.
+   * A column of doubles, of signed 64-bit integers or of text.
    *
    * @param defaultValue the value in a table without the column, or null if the column is required
    */
-  record ValueColumn(String name, boolean isDouble, @Nullable Double defaultValue) {
+  record ValueColumn(String name, boolean isDouble, @Nullable Double defaultValue, boolean isText) {
     public ValueColumn(String name, boolean isDouble) {
-      this(name, isDouble, null);
+      this(name, isDouble, null, false);
+    }
+
+    /** Returns a table's only value column, whose values are read like string ids. */
+    public static ValueColumn createText(String name) {
+      return new ValueColumn(name, false, null, true);
     }
 
     /** Returns a table's only value column, which holds weights if the table has it. */
     public static ValueColumn createOptional(String name, double defaultValue) {
-      return new ValueColumn(name, true, defaultValue);
+      return new ValueColumn(name, true, defaultValue, false);
     }
   }
 
   /** Receives the rows. {@code valueBits} is reused, and has one element per value column. */
   interface RowSink {
+    /** Receives the value of a text column before its row is added. */
+    default void setText(StringId text) {}
+
     /** Adds a row with an integer id, from which 2^63 is subtracted if it is unsigned. */
     void addRow(long id, long[] valueBits) throws IOException;
 
@@ -40,6 +48,10 @@ public interface VertexTable {
 
     /** Adds a row whose id is unsigned while the graph's ids are signed, or vice versa. */
     void addOutOfRangeRow(long idBits) throws IOException;
+  }
+
+  default boolean hasTextColumn() {
+    return valueColumns().size() == 1 && valueColumns().getFirst().isText;
   }
 
   default boolean hasOptionalColumn() {

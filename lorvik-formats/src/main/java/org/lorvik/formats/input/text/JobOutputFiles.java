@@ -28,7 +28,8 @@ public final class JobOutputFiles {
   }
 
   /** Sets the options of {@code file} that the user has not set, if it has an output's form. */
-  public static void presetOptions(InputFile file, boolean isValuesTable) throws IOException {
+  public static void presetOptions(InputFile file, boolean isValuesTable, boolean hasTextValues)
+      throws IOException {
     Map<String, String> options = file.options.values();
     String name = options.getOrDefault(TARGET_NAME_OPTION, file.location);
     if (!NAME.matcher(name).matches()) {
@@ -37,7 +38,10 @@ public final class JobOutputFiles {
     boolean isCsv = name.endsWith(".csv");
     try (LineBuffer lines = new LineBuffer(file, 0, Long.MAX_VALUE)) {
       String line = lines.readLine();
-      if (line == null || !(isCsv ? line.matches("id,\\S.*") : TSV_NUMBER.matcher(line).find())) {
+      if (line == null
+          || !(isCsv
+              ? line.matches("id,\\S.*")
+              : hasTextValues ? line.contains("\t") : TSV_NUMBER.matcher(line).find())) {
         return;
       }
     }

@@ -34,7 +34,7 @@ public final class Preamble {
 
   public static TextLayout detectLayout(InputFile file) throws IOException {
     if (file.options.isVertexFile()) {
-      JobOutputFiles.presetOptions(file, false);
+      JobOutputFiles.presetOptions(file, false, /* hasTextValues= */ false);
     }
     try (LineBuffer lines = new LineBuffer(file, 0, Long.MAX_VALUE)) {
       return new Preamble(file, lines).parseLines();

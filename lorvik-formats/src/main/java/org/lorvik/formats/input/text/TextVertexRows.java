@@ -33,6 +33,8 @@ public final class TextVertexRows {
   private final FieldScanner fields;
   private final NumberParser numbers;
   private final TextIds ids;
+  private final @Nullable TextIds texts;
+  private final StringId textValue = new StringId();
   private final IntegerIds integers = new IntegerIds(new InputOptions(Map.of()));
   private final StringId stringId = new StringId();
   private final DelimiterCheck delimiterCheck;
@@ -50,6 +52,10 @@ public final class TextVertexRows {
     delimiterCheck = new DelimiterCheck(file, layout);
     numbers = new NumberParser(lines, options, layout.delimiter);
     ids = new TextIds(options, layout, lines, numbers, columns.id());
+    texts =
+        table.hasTextColumn()
+            ? new TextIds(options, layout, lines, numbers, columns.values().getFirst())
+            : null;
     fieldStarts = new int[columns.getMaxIndex() + 1];
     fieldEnds = new int[fieldStarts.length];
     valueBits = table.createValueBits();
@@ -60,7 +66,7 @@ public final class TextVertexRows {
   public static @Nullable InputReading readRange(
       VertexTable table, InputFile file, long startOffset, long endOffset, VertexTable.RowSink sink)
       throws IOException {
-    JobOutputFiles.presetOptions(file, requiresValues(table, file));
+    JobOutputFiles.presetOptions(file, requiresValues(table, file), table.hasTextColumn());
     TextLayout layout = detectLayout(table, file);
     try (LineBuffer lines = new LineBuffer(file, startOffset, endOffset)) {
       TextVertexRows rows = new TextVertexRows(table, file, layout, lines);
@@ -191,7 +197,13 @@ public final class TextVertexRows {
   private void readRow(VertexTable.RowSink sink) throws IOException {
     int id = columns.id();
     checkNotEmpty(id);
-    for (int column = 0; column < columns.values().size(); column++) {
+    if (texts != null) {
+      int field = columns.values().getFirst();
+      checkNotEmpty(field);
+      texts.setString(textValue, fieldStarts[field], fieldEnds[field]);
+      sink.setText(textValue);
+    }
+    for (int column = 0; texts == null && column < columns.values().size(); column++) {
       valueBits[column] =
           table.checkValue(
               column, parseValue(table.valueColumns().get(column), columns.values().get(column)));

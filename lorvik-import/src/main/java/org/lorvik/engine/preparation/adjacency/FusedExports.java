@@ -34,7 +34,9 @@ public final class FusedExports {
    * Sets the layout key if {@code state} writes a job's out-edges, and they suffice for a layout.
    */
   public static void selectLayout(TaskContext context, PreparationState.Builder state) {
-    if (state.getPhase() != PreparationPhase.WRITE_ADJACENCY || state.hasGraph()) {
+    if (state.getPhase() != PreparationPhase.WRITE_ADJACENCY
+        || state.hasGraph()
+        || context.spec().getRun().getInput().getReverse()) {
       return;
     }
     GraphProperties properties = state.getManifest().getProperties();

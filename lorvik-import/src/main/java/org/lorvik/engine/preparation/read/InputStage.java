@@ -3,7 +3,7 @@ package org.lorvik.engine.preparation.read;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
-import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.job.EmptyInputException;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.preparation.generate.GenerateStage;
 import org.lorvik.engine.preparation.task.DropSummary;
@@ -20,6 +20,7 @@ import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationSplit;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.SortedRun;
+import org.lorvik.formats.EdgeSink;
 import org.lorvik.formats.input.UnsignedIdException;
 import org.lorvik.formats.input.ids.IntegerIds;
 import org.lorvik.formats.input.reader.GraphInput;
@@ -28,16 +29,37 @@ import org.lorvik.formats.input.reader.GraphInput;
  * Parses or generates edges with integer ids, and writes them as runs that are sorted by source.
  */
 public final class InputStage implements PreparationStage {
+  /** Passes one task's edges and vertices to a sink. */
+  public interface EdgeProducer {
+    void readEdges(PreparationTask task, EdgeSink sink, PreparationResult.Builder result)
+        throws IOException;
+  }
+
+  private final EdgeProducer producer;
+
+  public InputStage() {
+    this(InputStage::readJobInput);
+  }
+
+  public InputStage(EdgeProducer producer) {
+    this.producer = producer;
+  }
+
+  private static void readJobInput(
+      PreparationTask task, EdgeSink sink, PreparationResult.Builder result) throws IOException {
+    if (task.getContext().spec().hasGenerate()) {
+      GenerateStage.generateChunks(task, sink);
+    } else {
+      InputSplits.readSplits(
+          task, (storage, split) -> GraphInput.readSplit(storage, split, sink), result);
+    }
+  }
+
   @Override
   public PreparationResult runTask(PreparationTask task) throws IOException {
     PreparationResult.Builder result = PreparationResult.newBuilder();
     try (IntegerEdgeSink sink = new IntegerEdgeSink(task)) {
-      if (task.getContext().spec().hasGenerate()) {
-        GenerateStage.generateChunks(task, sink);
-      } else {
-        InputSplits.readSplits(
-            task, (storage, split) -> GraphInput.readSplit(storage, split, sink), result);
-      }
+      producer.readEdges(task, sink, result);
       sink.finishRuns(result);
       return result.build();
     } catch (UnsignedIdException exception) {
@@ -104,7 +126,7 @@ public final class InputStage implements PreparationStage {
       TaskContext context = planner.getContext();
       Map<String, String> dropped = new TreeMap<>(DropSummary.summarizeRows(context, results));
       dropped.putAll(planner.getState().getManifest().getProperties().getInputSummaryMap());
-      throw new JobFailedException(
+      throw new EmptyInputException(
           "input "
               + planner.getInput().getLocation()
               + " has no edges or vertices"

@@ -152,7 +152,7 @@ public record JoinedTable(TaskContext context, boolean isSourceFile) {
         .build();
   }
 
-  static String truncateId(String id) {
+  public static String truncateId(String id) {
     return id.codePointCount(0, id.length()) <= MAX_EXAMPLE_LENGTH
         ? id
         : id.substring(0, id.offsetByCodePoints(0, MAX_EXAMPLE_LENGTH)) + "...";

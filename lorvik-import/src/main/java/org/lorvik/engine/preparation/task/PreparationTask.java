@@ -8,10 +8,13 @@ import java.util.concurrent.CancellationException;
 import java.util.stream.LongStream;
 import org.lorvik.engine.graph.SectionTable;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.JobLocations;
+import org.lorvik.engine.job.JobSpecs;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.preparation.sort.SortContext;
+import org.lorvik.engine.proto.DerivationStep;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.JobSpec;
@@ -19,7 +22,6 @@ import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.SortedRun;
 import org.lorvik.engine.proto.StringFile;
-import org.lorvik.engine.proto.VertexOrder;
 import org.lorvik.storage.Storage;
 
 /** One attempt of a task or of a planning step, with the state of its stage. */
@@ -41,9 +43,27 @@ public final class PreparationTask implements SortContext {
   public PreparationTask(
       TaskContext context, BufferManager bufferManager, PreparationState state, int taskIndex) {
     this.bufferManager = bufferManager;
-    this.context = context;
+    this.context =
+        state.hasDerivation() ? selectStep(context, state.getDerivation().getSteps(0)) : context;
     this.state = state;
     this.taskIndex = taskIndex;
+  }
+
+  /**
+   * Returns {@code context} as that of an import job that has the step's input and staging
+   * directory.
+   */
+  private static TaskContext selectStep(TaskContext context, DerivationStep step) {
+    return new TaskContext(
+        context.storage(),
+        context.spec().toBuilder().setImportGraph(step.getInput()).build(),
+        context.requirements(),
+        new JobLocations(context.locations().jobDirectory(), step.getOutputLocation()),
+        context.attemptName(),
+        context.clusterThreadCount(),
+        context.taskMemoryBytes(),
+        context.isCancelled(),
+        context.runDirectories());
   }
 
   /** Returns this attempt as a planning step of a stage with {@code otherState}. */
@@ -62,13 +82,7 @@ public final class PreparationTask implements SortContext {
 
   /** Returns the input options of any job that builds a graph. */
   public static InputSpec getInput(JobSpec spec) {
-    if (spec.hasGenerate()) {
-      return InputSpec.newBuilder()
-          .setPartitionCount(spec.getGenerate().getPartitionCount())
-          .setVertexOrder(VertexOrder.VERTEX_ORDER_ID)
-          .build();
-    }
-    return spec.hasRun() ? spec.getRun().getInput() : spec.getImportGraph();
+    return JobSpecs.getInput(spec);
   }
 
   public InputSpec getInput() {

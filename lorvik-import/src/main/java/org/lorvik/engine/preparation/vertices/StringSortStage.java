@@ -19,7 +19,7 @@ import org.lorvik.storage.Durability;
  * Merges the chunks' ids into one dictionary file per range, and writes their {@link IdPositions}.
  */
 public final class StringSortStage implements PreparationStage {
-  private static final int DICTIONARY_BLOCK_BYTES = 32 << 10;
+  public static final int DICTIONARY_BLOCK_BYTES = 32 << 10;
 
   static NextStep planStage(PreparationState.Builder state) {
     state.setPhase(PreparationPhase.SORT_STRING_IDS);

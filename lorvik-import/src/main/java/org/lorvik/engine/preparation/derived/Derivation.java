@@ -1,0 +1,187 @@
+package org.lorvik.engine.preparation.derived;
+
+import java.io.IOException;
+import java.util.List;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.EmptyInputException;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.job.JobLocations;
+import org.lorvik.engine.preparation.derived.contract.LabelNumberingStage;
+import org.lorvik.engine.preparation.derived.contract.LabelStage;
+import org.lorvik.engine.preparation.derived.contract.MappingStage;
+import org.lorvik.engine.preparation.derived.export.EdgeExportStage;
+import org.lorvik.engine.preparation.derived.scan.DerivationStage;
+import org.lorvik.engine.preparation.derived.scan.DerivationTask;
+import org.lorvik.engine.preparation.derived.scan.IdRequestStage;
+import org.lorvik.engine.preparation.derived.scan.VertexLookup;
+import org.lorvik.engine.preparation.derived.update.ChangeSortStage;
+import org.lorvik.engine.preparation.derived.update.EdgeMergeStage;
+import org.lorvik.engine.preparation.derived.update.PartitionIdStage;
+import org.lorvik.engine.preparation.derived.update.PlacementStage;
+import org.lorvik.engine.preparation.derived.update.RenumberingStage;
+import org.lorvik.engine.preparation.derived.update.VertexMergeStage;
+import org.lorvik.engine.preparation.derived.update.VoteStage;
+import org.lorvik.engine.preparation.read.InputSplits;
+import org.lorvik.engine.preparation.task.NextStep;
+import org.lorvik.engine.preparation.task.PreparationStage;
+import org.lorvik.engine.preparation.task.PreparationTask;
+import org.lorvik.engine.preparation.task.StoredInputs;
+import org.lorvik.engine.proto.DerivationStageKind;
+import org.lorvik.engine.proto.DerivationState;
+import org.lorvik.engine.proto.DerivationStep;
+import org.lorvik.engine.proto.GraphDescriptor;
+import org.lorvik.engine.proto.GraphManifest;
+import org.lorvik.engine.proto.OutputManifest;
+import org.lorvik.engine.proto.PreparationResult;
+import org.lorvik.engine.proto.PreparationState;
+import org.lorvik.engine.proto.StagePlan;
+import org.lorvik.engine.proto.StagedDirectory;
+import org.lorvik.engine.proto.StringFile;
+import org.lorvik.formats.input.IdType;
+
+/**
+ * Runs a job that derives a graph as a list of steps. Each writes a graph to its own staging
+ * directory, and only the last one's is published. See journal/derived-graphs.md.
+ */
+public final class Derivation {
+  /** The planning step that follows a stage of the current step. */
+  public interface StagePlanner {
+    NextStep finishStage() throws IOException;
+  }
+
+  /** Runs the stages of the phase DERIVE_GRAPH. */
+  public static final class Stages implements PreparationStage {
+    @Override
+    public PreparationResult runTask(PreparationTask task) throws IOException {
+      DerivationTask derivation = new DerivationTask(task);
+      getStage(derivation.stage.getKind()).runTask(derivation);
+      return derivation.output.build();
+    }
+
+    @Override
+    public NextStep finishStage(PreparationTask planner, PreparationResult results)
+        throws IOException {
+      DerivationTask derivation = new DerivationTask(planner);
+      return getStage(derivation.stage.getKind()).finishStage(derivation, results);
+    }
+  }
+
+  private Derivation() {}
+
+  public static NextStep planJob(PreparationTask planner) throws IOException {
+    return startStep(planner, StepPlanner.planSteps(planner));
+  }
+
+  /** Keeps the derivation in the state of the step's next stage, or starts the next step. */
+  public static NextStep finishStage(PreparationTask planner, StagePlanner stagePlanner)
+      throws IOException {
+    DerivationState.Builder derivation =
+        planner.getState().getDerivation().toBuilder().clearStage();
+    DerivationStep step = derivation.getSteps(0);
+    NextStep next;
+    try {
+      next = stagePlanner.finishStage();
+    } catch (EmptyInputException exception) {
+      if (!step.getAllowsEmptyInput()) {
+        throw exception;
+      }
+      return startStep(planner, derivation.removeSteps(0));
+    }
+    if (next instanceof NextStep.RunStage(var state)) {
+      if (!state.hasDerivation()) {
+        state.setDerivation(derivation);
+      }
+      return next;
+    }
+    if (step.hasEdgeList()) {
+      return next;
+    }
+
+    OutputManifest.Builder output = ((NextStep.Finish) next).plan().getOutput().toBuilder();
+    if (derivation.getDictionaryFilesCount() > 0) {
+      addDictionary(planner, derivation.getDictionaryFilesList(), output);
+    }
+    String location = getManifestLocation(output);
+    GraphDescriptor graph =
+        StoredInputs.describeGraph(
+            planner.getStorage(), location, output.getDirectories(0).getLocation());
+    derivation.removeSteps(0).putGraphs(step.getOutputLocation(), graph);
+    if (step.hasUpdate()) {
+      StepPlanner.planReclustering(
+              step, new DerivationTask(planner).getGraph(), planner.openGraph(graph))
+          .ifPresent(derivation::addSteps);
+    }
+    return derivation.getStepsCount() > 0
+        ? startStep(planner, derivation)
+        : new NextStep.Finish(StagePlan.newBuilder().setOutput(output).build());
+  }
+
+  private static NextStep startStep(PreparationTask previous, DerivationState.Builder derivation)
+      throws IOException {
+    PreparationTask planner =
+        previous.createPlanner(
+            PreparationState.newBuilder().setDerivation(derivation.clearDictionaryFiles()).build());
+    DerivationStep step = derivation.getSteps(0);
+    if (!derivation.containsGraphs(step.getInput().getLocation())) {
+      NextStep next = InputSplits.planImport(planner.getContext(), step.getInput());
+      ((NextStep.RunStage) next).state().setDerivation(derivation);
+      return next;
+    }
+    DerivationTask task = new DerivationTask(planner);
+    return switch (step.getOperationCase()) {
+      case CONTRACT ->
+          step.getContract().hasMapping()
+              ? MappingStage.planStage(task)
+              : LabelStage.planStage(
+                  task, task.createFirstState(DerivationStageKind.LABEL_VERTICES));
+      case UPDATE -> VertexMergeStage.planStage(task);
+      case EDGE_LIST ->
+          IdRequestStage.planStage(task, EdgeExportStage.divideEdges(task.getGraph()));
+      case OPERATION_NOT_SET -> GraphReadStage.planImport(task);
+    };
+  }
+
+  private static String getManifestLocation(OutputManifest.Builder output) {
+    return output.getDirectoriesList().getLast().getLocation()
+        + "/"
+        + JobLocations.GRAPH_MANIFEST_NAME;
+  }
+
+  /**
+   * Turns the graph in {@code output}, whose ids are positions in {@code files}, into one with
+   * string ids.
+   */
+  private static void addDictionary(
+      PreparationTask planner, List<StringFile> files, OutputManifest.Builder output)
+      throws IOException {
+    GraphManifest.Builder manifest =
+        StoredGraph.readManifest(planner.getStorage(), getManifestLocation(output)).toBuilder();
+    manifest.getPropertiesBuilder().addAllDictionaryFiles(files);
+    StagedDirectory.Builder manifestDirectory = output.getDirectoriesBuilderList().getLast();
+    manifestDirectory.setLocation(manifestDirectory.getLocation() + "-strings");
+    var _ =
+        StoredGraph.writeManifest(
+            planner.getStorage(), getManifestLocation(output), manifest.build());
+    files.forEach(file -> output.getDirectoriesBuilder(0).addFileNames(file.getName()));
+    output.putSummary("id_type", IdType.STRING.getName());
+  }
+
+  private static DerivationStage getStage(DerivationStageKind kind) {
+    return switch (kind) {
+      case REQUEST_IDS -> new IdRequestStage();
+      case LOOK_UP_VERTICES -> new VertexLookup();
+      case READ_MAPPING -> new MappingStage();
+      case LABEL_VERTICES -> new LabelStage();
+      case NUMBER_LABELS -> new LabelNumberingStage();
+      case MERGE_VERTICES -> new VertexMergeStage();
+      case VOTE_FOR_NEW_VERTICES -> new VoteStage();
+      case PLACE_NEW_VERTICES -> new PlacementStage();
+      case EXTEND_PARTITIONS -> new PartitionIdStage();
+      case RENUMBER_VERTICES -> new RenumberingStage();
+      case SORT_CHANGES -> new ChangeSortStage();
+      case MERGE_EDGES -> new EdgeMergeStage();
+      case EXPORT_EDGES -> new EdgeExportStage();
+      case UNRECOGNIZED -> throw new JobFailedException("unknown derivation stage");
+    };
+  }
+}

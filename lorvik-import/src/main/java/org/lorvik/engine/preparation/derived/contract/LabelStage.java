@@ -1,0 +1,221 @@
+package org.lorvik.engine.preparation.derived.contract;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.regex.Pattern;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.graph.StringCursor;
+import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.preparation.derived.scan.DerivationStage;
+import org.lorvik.engine.preparation.derived.scan.DerivationTask;
+import org.lorvik.engine.preparation.derived.scan.IdKeys;
+import org.lorvik.engine.preparation.derived.scan.SortedIds;
+import org.lorvik.engine.preparation.derived.scan.VertexLookup;
+import org.lorvik.engine.preparation.ids.StringMerger;
+import org.lorvik.engine.preparation.task.NextStep;
+import org.lorvik.engine.proto.DerivationResult;
+import org.lorvik.engine.proto.PreparationResult;
+import org.lorvik.engine.proto.PreparationState;
+
+/**
+ * Finds the label of each vertex, and sorts the vertices by it. A pair's value is the first index
+ * and the count of consecutive vertices, as two {@link IdKeys}. It also requests the edges'
+ * endpoints.
+ */
+public final class LabelStage implements DerivationStage {
+  static final String UNMATCHED_COUNT_NAME = "unmatched_mapping_ids";
+  private static final Pattern INTEGER = Pattern.compile("0|-?[1-9]\\d{0,19}");
+
+  public static NextStep planStage(DerivationTask planner, PreparationState.Builder state)
+      throws IOException {
+    StoredGraph graph = planner.getGraph();
+    if (!planner.step.getContract().hasMapping() && graph.getDictionary() == null) {
+      try (SortedIds ids = new SortedIds(graph)) {
+        throw createIdError(planner, ids.formatId(0));
+      }
+    }
+    int taskCount = (int) Math.min(planner.chooseTaskCount(), graph.getVertexCount());
+    DerivationTask.getStageBuilder(state)
+        .addAllFirstEdges(DerivationTask.divideItems(graph.getEdgeCount(), taskCount));
+    if (planner.step.getContract().hasMapping()) {
+      state.addFirstStrings(ByteString.EMPTY);
+      try (SortedIds ids = new SortedIds(graph)) {
+        for (long rank :
+            DerivationTask.divideItems(graph.getVertexCount(), taskCount).subList(1, taskCount)) {
+          state.addFirstStrings(ByteString.copyFrom(ids.getKey(rank)));
+        }
+      }
+    }
+    return DerivationTask.planTasks(state, taskCount);
+  }
+
+  @Override
+  public void runTask(DerivationTask task) throws IOException {
+    try (SortedIds ids = new SortedIds(task.getGraph());
+        PairSorter pairs = new PairSorter(task)) {
+      Labeler labeler = new Labeler(task, ids, pairs);
+      if (task.step.getContract().hasMapping()) {
+        labeler.joinMapping();
+      } else {
+        labeler.labelByHost();
+      }
+      labeler.finishGroup();
+      pairs.writePairs();
+    }
+    VertexLookup.requestEndpoints(task);
+  }
+
+  @Override
+  public NextStep finishStage(DerivationTask planner, PreparationResult results) {
+    return LabelNumberingStage.planStage(planner, results);
+  }
+
+  private static JobFailedException createIdError(DerivationTask task, String id) {
+    return new JobFailedException(
+        "the id '%s' in the graph %s is not a URL or a host name, which --by %s requires; drop its rows when you import the edges, or use --mapping"
+            .formatted(id, task.step.getInput().getLocation(), task.step.getContract().getBy()));
+  }
+
+  /** Labels one task's share of the ranks, in ascending order. */
+  private static final class Labeler {
+    private final DerivationTask task;
+    private final SortedIds ids;
+    private final PairSorter pairs;
+    private final long endRank;
+    private long rank;
+    // The consecutive vertices with the last label.
+    private byte[] label = new byte[0];
+    private long firstIndex;
+    private long indexCount;
+    // The last id of the mapping.
+    private byte[] rowKey = new byte[0];
+    private boolean isRowMatched;
+    private long unmatchedCount;
+
+    Labeler(DerivationTask task, SortedIds ids, PairSorter pairs) {
+      this.task = task;
+      this.ids = ids;
+      this.pairs = pairs;
+      rank = task.getShareStart(task.getGraph().getVertexCount());
+      endRank = task.getShareEnd(task.getGraph().getVertexCount());
+    }
+
+    void labelByHost() throws IOException {
+      boolean isByDomain = task.step.getContract().getBy().equals("domain");
+      task.result.setHasNonSignedLabel(true).setHasNonUnsignedLabel(true);
+      byte[] previous = new byte[0];
+      // Every id with this many bytes of the previous one has its host.
+      int prefixLength = 0;
+      while (rank < endRank) {
+        byte[] id = ids.getKey(rank);
+        if (prefixLength > 0 && Arrays.mismatch(previous, id) >= prefixLength) {
+          addVertex(label);
+          continue;
+        }
+        String host = HostNames.findHost(new String(id, UTF_8));
+        if (host == null) {
+          throw createIdError(task, ids.formatId(rank));
+        }
+        addVertex((isByDomain ? HostNames.getRegistrableDomain(host) : host).getBytes(UTF_8));
+        previous = id;
+        prefixLength = findPathStart(id) + 1;
+      }
+    }
+
+    void joinMapping() throws IOException {
+      int taskIndex = task.task.getTaskIndex();
+      new StringMerger(task.task, taskIndex, taskIndex + 1)
+          .mergeFiles(task.stage.getData().getPairFilesList(), (_, row) -> addRow(row));
+      if (rank < endRank) {
+        throw createMissingRowError();
+      }
+      task.addCount(UNMATCHED_COUNT_NAME, unmatchedCount);
+    }
+
+    void finishGroup() throws IOException {
+      if (indexCount > 0) {
+        pairs.addPair(
+            label,
+            Bytes.concat(IdKeys.encodeId(firstIndex, false), IdKeys.encodeId(indexCount, false)));
+        indexCount = 0;
+      }
+    }
+
+    /** Returns the index of the first slash that is no part of a double slash, or -1. */
+    private static int findPathStart(byte[] id) {
+      for (int index = 1; index < id.length; index++) {
+        if (id[index] == '/' && id[index - 1] != '/' && id[index - 1] != ':') {
+          return index;
+        }
+      }
+      return -1;
+    }
+
+    private void addRow(StringCursor row) throws IOException {
+      int keyLength = PairSorter.getKeyLength(row.getBytes());
+      byte[] key = Arrays.copyOf(row.getBytes(), keyLength);
+      byte[] rowLabel = Arrays.copyOfRange(row.getBytes(), keyLength + 1, row.getLength());
+      if (Arrays.equals(key, rowKey)) {
+        if (isRowMatched && !Arrays.equals(rowLabel, label)) {
+          throw new JobFailedException(
+              "the mapping %s has different labels for the id '%s'; keep one row per vertex"
+                  .formatted(getMappingLocation(), ids.formatId(rank - 1)));
+        }
+        return;
+      }
+      int order = rank < endRank ? Arrays.compareUnsigned(ids.getKey(rank), key) : 1;
+      if (order < 0) {
+        throw createMissingRowError();
+      }
+      rowKey = key;
+      isRowMatched = order == 0;
+      if (isRowMatched) {
+        recordLabelType(new String(rowLabel, UTF_8));
+        addVertex(rowLabel);
+      } else {
+        unmatchedCount++;
+      }
+    }
+
+    /** A label is an integer only in its shortest spelling, so that two labels never merge. */
+    private void recordLabelType(String text) {
+      DerivationResult.Builder result = task.result;
+      if (!result.getHasNonSignedLabel() || !result.getHasNonUnsignedLabel()) {
+        BigInteger number = INTEGER.matcher(text).matches() ? new BigInteger(text) : null;
+        result.setHasNonSignedLabel(
+            result.getHasNonSignedLabel() || number == null || number.bitLength() >= Long.SIZE);
+        result.setHasNonUnsignedLabel(
+            result.getHasNonUnsignedLabel()
+                || number == null
+                || number.signum() < 0
+                || number.bitLength() > Long.SIZE);
+      }
+    }
+
+    private void addVertex(byte[] newLabel) throws IOException {
+      long index = ids.getIndex(rank++);
+      if (indexCount == 0 || index != firstIndex + indexCount || !Arrays.equals(newLabel, label)) {
+        finishGroup();
+        firstIndex = index;
+        label = newLabel;
+      }
+      indexCount++;
+    }
+
+    private JobFailedException createMissingRowError() throws IOException {
+      return new JobFailedException(
+          "the mapping %s has no row for the id '%s' of the graph %s; it needs one for every vertex"
+              .formatted(
+                  getMappingLocation(), ids.formatId(rank), task.step.getInput().getLocation()));
+    }
+
+    private String getMappingLocation() {
+      return task.step.getContract().getMapping().getLocation();
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package org.lorvik.engine.preparation.derived.scan;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RecordBatch;
+import org.lorvik.engine.proto.EdgeSlice;
+
+/**
+ * Reads the edges of a task's slices, with each endpoint replaced by its {@link VertexLookup}
+ * value.
+ */
+public final class MappedEdges implements AutoCloseable {
+  private final DerivationTask task;
+  private final Iterator<EdgeSlice> slices;
+  private @Nullable EdgeCursor edges;
+  private @Nullable IndexSet endpoints;
+  private NativeBuffer values = NativeBuffer.createEmpty();
+  private int valueCount;
+
+  public MappedEdges(DerivationTask task, int graph) {
+    this.task = task;
+    slices = VertexLookup.listOwnSlices(task, graph).iterator();
+  }
+
+  public static void scanEdges(DerivationTask task, int graph, BatchSink sink) throws IOException {
+    RecordBatch batch = new RecordBatch();
+    try (MappedEdges edges = new MappedEdges(task, graph)) {
+      while (edges.readBatch(batch)) {
+        sink.addBatch(batch);
+      }
+    }
+  }
+
+  /** Replaces the records of {@code batch}, or returns false after the last edge. */
+  public boolean readBatch(RecordBatch batch) throws IOException {
+    while (edges == null || !edges.readBatch(batch)) {
+      if (!slices.hasNext()) {
+        batch.count = 0;
+        return false;
+      }
+      startSlice(slices.next());
+    }
+    IndexSet set = Objects.requireNonNull(endpoints);
+    long address = values.getAddress();
+    for (int start = 0, end; start < batch.count; start = end) {
+      end = batch.findKeyEnd(start, batch.count);
+      Arrays.fill(
+          batch.keys, start, end, NativeMemory.getLong(address, set.getOrdinal(batch.keys[start])));
+    }
+    mapIndexes(batch.values, batch.count, set, address);
+    return true;
+  }
+
+  @Override
+  public void close() {
+    if (edges != null) {
+      edges.close();
+      edges = null;
+    }
+    if (endpoints != null) {
+      endpoints.close();
+      endpoints = null;
+    }
+    values.close();
+    values = NativeBuffer.createEmpty();
+  }
+
+  private static void mapIndexes(long[] column, int count, IndexSet set, long valuesAddress) {
+    for (int index = 0; index < count; index++) {
+      column[index] = NativeMemory.getLong(valuesAddress, set.getOrdinal(column[index]));
+    }
+  }
+
+  private void startSlice(EdgeSlice slice) throws IOException {
+    close();
+    endpoints = IndexSet.readRequests(task, slice);
+    int expectedCount = endpoints.getIndexCount();
+    values = task.task.getBufferManager().allocateBuffer((long) expectedCount * Long.BYTES);
+    valueCount = 0;
+    task.readBatches(
+        task.stage.getData().getResponseRunsList(),
+        slice.getKey(),
+        slice.getKey() + 1,
+        batch -> {
+          MemorySegment.copy(
+              batch.values,
+              0,
+              values.getSegment(),
+              ValueLayout.JAVA_LONG_UNALIGNED,
+              (long) valueCount * Long.BYTES,
+              batch.count);
+          valueCount += batch.count;
+        });
+    if (valueCount != expectedCount) {
+      throw new IllegalStateException(
+          "slice %x received %d values, expected %d"
+              .formatted(slice.getKey(), valueCount, expectedCount));
+    }
+    edges = new EdgeCursor(task, slice.getGraph(), slice.getFirstEdge(), slice.getEndEdge());
+  }
+}
