@@ -192,7 +192,7 @@ components:
 
     # Requests. Each schema has the name and the fields of a message in job.proto.
     JobSpec:
-      description: Has exactly one of generate, import_graph and run. Locations are absolute paths or URIs.
+      description: Has exactly one of generate, import_graph, contract_graph, update_graph, export_graph and run. Locations are absolute paths or URIs.
       type: object
       required: [submission_key, output_location]
       properties:
@@ -202,6 +202,9 @@ components:
         generate: {$ref: "#/components/schemas/GenerateSpec"}
         import_graph: {$ref: "#/components/schemas/InputSpec"}
         run: {$ref: "#/components/schemas/RunSpec"}
+        contract_graph: {$ref: "#/components/schemas/ContractSpec"}
+        update_graph: {$ref: "#/components/schemas/UpdateSpec"}
+        export_graph: {$ref: "#/components/schemas/ExportSpec"}
     GenerateSpec:
       type: object
       required: [model, vertex_count]
@@ -230,6 +233,31 @@ components:
         options: {$ref: "#/components/schemas/StringMap", description: "Options of the input format"}
         vertex_order: {type: string, enum: [VERTEX_ORDER_AUTO, VERTEX_ORDER_ID, VERTEX_ORDER_CLUSTERED]}
         min_clustered_edge_count: {type: integer, format: int64, description: "For tests"}
+    ContractSpec:
+      description: Has exactly one of by and mapping.
+      type: object
+      required: [location]
+      properties:
+        location: {type: string, description: "A stored graph"}
+        by: {type: string, description: "host or domain"}
+        mapping: {$ref: "#/components/schemas/TableSpec"}
+        partition_count: {type: integer, description: "0 selects a default for the size of the result"}
+        vertex_order: {type: string, enum: [VERTEX_ORDER_AUTO, VERTEX_ORDER_ID, VERTEX_ORDER_CLUSTERED]}
+    UpdateSpec:
+      description: Has add_edges, remove_edges or both.
+      type: object
+      required: [location]
+      properties:
+        location: {type: string, description: "A stored graph"}
+        add_edges: {$ref: "#/components/schemas/TableSpec"}
+        remove_edges: {$ref: "#/components/schemas/TableSpec"}
+        options: {$ref: "#/components/schemas/StringMap", description: "drop_self_loops, drop_duplicate_edges and duplicate_weight"}
+    ExportSpec:
+      type: object
+      required: [location]
+      properties:
+        location: {type: string, description: "A stored graph"}
+        output_format: {type: string, description: "tsv (default), csv or parquet"}
     ProgramSpec:
       type: object
       required: [class_name]
@@ -282,7 +310,7 @@ components:
         spill_wait_ms: {type: integer, format: int64, description: "The time that the slowest workers waited for that data"}
         superstep: {type: integer, description: "The last completed superstep, or -1"}
         checkpoint_superstep: {type: [integer, "null"]}
-        action: {type: string, enum: [run, import, generate]}
+        action: {type: string, enum: [run, import, generate, contract, update, export]}
         program: {type: [string, "null"]}
         parameters: {$ref: "#/components/schemas/StringMap"}
         input: {type: [string, "null"]}

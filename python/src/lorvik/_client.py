@@ -88,18 +88,90 @@ class Client:
         }
         if reverse:
             run["input"]["reverse"] = True
+        return self._submit_action("run", run, output, fields, name, submission_key)
+
+    def submit_import(
+        self,
+        *,
+        input: Location,
+        output: Location,
+        fields: Mapping[str, object] | None = None,
+        name: str = "",
+        submission_key: str | None = None,
+    ) -> Job:
+        """Imports an edge list, or filters or repartitions a stored graph.
+
+        `fields` sets other fields of the API's InputSpec, such as `options.filter`.
+        """
+        action = {"location": _resolve_location(input)}
+        return self._submit_action("import_graph", action, output, fields, name, submission_key)
+
+    def submit_contraction(
+        self,
+        graph: Location,
+        *,
+        output: Location,
+        by: Literal["host", "domain"] | None = None,
+        mapping: Location | None = None,
+        fields: Mapping[str, object] | None = None,
+        name: str = "",
+        submission_key: str | None = None,
+    ) -> Job:
+        """Merges the vertices with the same host, domain, or label in the table `mapping`."""
+        tables = _describe_tables(mapping=mapping)
+        action = {"location": _resolve_location(graph), "by": by or "", **tables}
+        return self._submit_action("contract_graph", action, output, fields, name, submission_key)
+
+    def submit_update(
+        self,
+        graph: Location,
+        *,
+        output: Location,
+        add_edges: Location | None = None,
+        remove_edges: Location | None = None,
+        fields: Mapping[str, object] | None = None,
+        name: str = "",
+        submission_key: str | None = None,
+    ) -> Job:
+        """Writes a copy of `graph` without `remove_edges`, and then with `add_edges`."""
+        tables = _describe_tables(add_edges=add_edges, remove_edges=remove_edges)
+        action = {"location": _resolve_location(graph), **tables}
+        return self._submit_action("update_graph", action, output, fields, name, submission_key)
+
+    def submit_export(
+        self,
+        graph: Location,
+        *,
+        output: Location,
+        output_format: Literal["tsv", "csv", "parquet"] = "tsv",
+        name: str = "",
+        submission_key: str | None = None,
+    ) -> Job:
+        """Writes `graph` as an edge list."""
+        action = {"location": _resolve_location(graph), "output_format": output_format}
+        return self._submit_action("export_graph", action, output, None, name, submission_key)
+
+    def _submit_action(
+        self,
+        action_name: str,
+        action: dict[str, Any],
+        output: Location,
+        fields: Mapping[str, object] | None,
+        name: str,
+        submission_key: str | None,
+    ) -> Job:
         # A parent sorts before its dotted children, so it cannot replace them.
         for path, value in sorted((fields or {}).items()):
-            _set_field(run, path, copy.deepcopy(value))
+            _set_field(action, path, copy.deepcopy(value))
         spec = {
             "name": name,
             "output_location": _resolve_location(output),
-            "run": _resolve_locations(run),
+            action_name: _resolve_locations(action),
         }
         return self.submit_job(spec, submission_key=submission_key)
 
     def submit_job(self, spec: Mapping[str, object], *, submission_key: str | None = None) -> Job:
-        """Submits any JobSpec of the HTTP API, such as an import.
+        """Submits any JobSpec of the HTTP API, such as a generator.
 
         A second submission with the same `submission_key` and `spec` returns the first job.
         Raises ValueError if `spec` has another key.
@@ -143,6 +215,15 @@ def _resolve_location(location: Location) -> str:
     return text if re.match(r"[a-zA-Z][a-zA-Z0-9+.-]*:/", text) else str(Path(text).absolute())
 
 
+def _describe_tables(**locations: Location | None) -> dict[str, dict[str, str]]:
+    """Returns a TableSpec for each location that is set."""
+    return {
+        name: {"location": _resolve_location(location)}
+        for name, location in locations.items()
+        if location is not None
+    }
+
+
 def _set_field(document: dict[str, Any], path: str, value: object) -> None:
     *parent_names, name = path.split(".")
     for parent_name in parent_names:
@@ -151,7 +232,7 @@ def _set_field(document: dict[str, Any], path: str, value: object) -> None:
 
 
 def _resolve_locations(document: Mapping[str, Any]) -> dict[str, Any]:
-    """Makes the location fields of a RunSpec absolute, and the path objects in its maps."""
+    """Makes the location fields of an action absolute, and the path objects in its maps."""
     resolved = dict(document)
     for name, value in document.items():
         if isinstance(value, Mapping) and name not in ("parameters", "options"):

@@ -85,8 +85,7 @@ final class ResultBatch {
   }
 
   /** The batches ignore the segments' bounds, which depend on the placement. */
-  private static void forEachBatch(List<ResultColumn> columns, Consumer consumer)
-      throws IOException {
+  static void forEachBatch(List<ResultColumn> columns, Consumer consumer) throws IOException {
     int maxRowCount = columns.stream().mapToInt(ResultBatch::getMaxRowCount).min().orElseThrow();
     long totalCount =
         columns.getFirst().segments().stream().mapToLong(MemorySegment::byteSize).sum()

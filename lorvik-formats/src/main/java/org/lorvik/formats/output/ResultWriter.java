@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import org.lorvik.formats.input.ids.FieldValues;
 
 /** Writes a job's result from columns with segments of equal sizes. */
 public final class ResultWriter {
@@ -43,17 +44,31 @@ public final class ResultWriter {
       }
     }
     long rowCount = idSizes.stream().mapToLong(Long::longValue).sum() / Long.BYTES;
-    writeRowGroups(output, names, columns, rowCount, sink -> sink.addRows(columns), format);
+    writeRowGroups(
+        output,
+        names,
+        columns,
+        rowCount,
+        sink -> sink.addRows(columns),
+        format,
+        /* quotesNullWords= */ false);
   }
 
-  /** Writes one file from groups of rows. {@code columns} give only the types. */
+  /**
+   * Writes one file from groups of rows.
+   *
+   * @param columns give only the types
+   * @param quotesNullWords whether text quotes ids such as NA and #N/A, which an import may refuse
+   *     otherwise
+   */
   public static void writeRowGroups(
       OutputStream output,
       List<String> names,
       List<ResultColumn> columns,
       long maxRowCount,
       RowGroups groups,
-      OutputFormat format)
+      OutputFormat format,
+      boolean quotesNullWords)
       throws IOException {
     if (format == OutputFormat.PARQUET) {
       ParquetResultWriter.writeFile(output, names, columns, maxRowCount, groups);
@@ -63,7 +78,7 @@ public final class ResultWriter {
     char delimiter = format == OutputFormat.CSV ? ',' : '\t';
     if (format == OutputFormat.CSV) {
       for (int column = 0; column < names.size(); column++) {
-        text.appendBytes(quoteIfNeeded(names.get(column).getBytes(UTF_8), format));
+        text.appendBytes(quoteIfNeeded(names.get(column).getBytes(UTF_8), format, false));
         text.endField(column + 1 < names.size() ? delimiter : '\n');
       }
     }
@@ -71,10 +86,10 @@ public final class ResultWriter {
         groups,
         batches -> {
           for (int row = 0; row < batches[0].values.length; row++) {
-            appendField(text, batches[0], row, format);
+            appendField(text, batches[0], row, format, quotesNullWords);
             for (int column = 1; column < batches.length; column++) {
               text.endField(delimiter);
-              appendField(text, batches[column], row, format);
+              appendField(text, batches[column], row, format, quotesNullWords);
             }
             text.endLine();
           }
@@ -82,10 +97,11 @@ public final class ResultWriter {
     text.writeBuffer();
   }
 
-  private static void appendField(TextOutput text, ResultBatch batch, int row, OutputFormat format)
+  private static void appendField(
+      TextOutput text, ResultBatch batch, int row, OutputFormat format, boolean quotesNullWords)
       throws IOException {
     if (batch.strings != null) {
-      text.appendBytes(quoteIfNeeded(batch.strings[row], format));
+      text.appendBytes(quoteIfNeeded(batch.strings[row], format, quotesNullWords));
     } else if (batch.isDouble) {
       text.appendDouble(Double.longBitsToDouble(batch.values[row]));
     } else if (batch.isUnsigned) {
@@ -96,7 +112,7 @@ public final class ResultWriter {
   }
 
   /** TSV has no standard quoting, so it quotes only what readers would take for a quote or null. */
-  private static byte[] quoteIfNeeded(byte[] field, OutputFormat format) {
+  private static byte[] quoteIfNeeded(byte[] field, OutputFormat format, boolean quotesNullWords) {
     int firstIndex = 0;
     while (firstIndex < field.length - 1 && field[firstIndex] == ' ') {
       firstIndex++;
@@ -106,6 +122,13 @@ public final class ResultWriter {
             && (field[firstIndex] == '"'
                 || field[firstIndex] == ' '
                 || isDatabaseNull(field, firstIndex));
+    if (quotesNullWords && field.length > 0) {
+      int end = field.length;
+      while (end > firstIndex + 1 && field[end - 1] == ' ') {
+        end--;
+      }
+      needsQuotes |= field[firstIndex] == '#' || FieldValues.isNullMarker(field, firstIndex, end);
+    }
     if (format == OutputFormat.CSV && field.length > 0) {
       needsQuotes |= field[0] == ' ' || field[0] == '#' || field[field.length - 1] == ' ';
       for (byte character : field) {

@@ -457,7 +457,7 @@ class DerivedGraphTest {
     writeFile(
         "mem:/text",
         Stream.concat(
-            Stream.of("source,target,weight"),
+            Stream.of("head,tail,weight"),
             lines.stream()
                 .map(
                     line ->
@@ -466,7 +466,7 @@ class DerivedGraphTest {
                             + quote.apply(line.target())
                             + ","
                             + line.weight())));
-    writeFile("mem:/vertices", Stream.concat(Stream.of("id"), extraIds.stream().map(quote)));
+    writeFile("mem:/vertices", Stream.concat(Stream.of("vertex"), extraIds.stream().map(quote)));
   }
 
   private InputSpec describeFiles() {

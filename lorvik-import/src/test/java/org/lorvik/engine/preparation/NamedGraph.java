@@ -87,7 +87,7 @@ record NamedGraph(SortedSet<String> vertices, List<Link> edges, boolean isUndire
                   : new String(strings[vertex], UTF_8));
         }
         if (strings != null) {
-          assertThat(strings).isSortedAccordingTo(Arrays::compareUnsigned);
+          assertThat(Arrays.asList(strings)).isSortedAccordingTo(Arrays::compareUnsigned);
         }
       }
     }

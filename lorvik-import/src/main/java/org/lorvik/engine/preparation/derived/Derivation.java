@@ -31,6 +31,7 @@ import org.lorvik.engine.proto.DerivationState;
 import org.lorvik.engine.proto.DerivationStep;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.GraphManifest;
+import org.lorvik.engine.proto.GraphProperties;
 import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;
@@ -98,8 +99,8 @@ public final class Derivation {
     }
 
     OutputManifest.Builder output = ((NextStep.Finish) next).plan().getOutput().toBuilder();
-    if (derivation.getDictionaryFilesCount() > 0) {
-      addDictionary(planner, derivation.getDictionaryFilesList(), output);
+    if (derivation.getDictionaryFilesCount() > 0 || step.hasContract()) {
+      completeManifest(planner, derivation.getDictionaryFilesList(), output);
     }
     String location = getManifestLocation(output);
     GraphDescriptor graph =
@@ -148,22 +149,35 @@ public final class Derivation {
   }
 
   /**
-   * Turns the graph in {@code output}, whose ids are positions in {@code files}, into one with
-   * string ids.
+   * Adds what the import of integer ids could not know to the manifest and the summary of {@code
+   * output}.
    */
-  private static void addDictionary(
-      PreparationTask planner, List<StringFile> files, OutputManifest.Builder output)
+  private static void completeManifest(
+      PreparationTask planner, List<StringFile> dictionaryFiles, OutputManifest.Builder output)
       throws IOException {
     GraphManifest.Builder manifest =
         StoredGraph.readManifest(planner.getStorage(), getManifestLocation(output)).toBuilder();
-    manifest.getPropertiesBuilder().addAllDictionaryFiles(files);
+    GraphProperties.Builder properties =
+        manifest.getPropertiesBuilder().addAllDictionaryFiles(dictionaryFiles);
+    dictionaryFiles.forEach(file -> output.getDirectoriesBuilder(0).addFileNames(file.getName()));
+    if (!dictionaryFiles.isEmpty()) {
+      output.putSummary("id_type", IdType.STRING.getName());
+    }
+    DerivationTask task = new DerivationTask(planner);
+    if (task.step.hasContract()) {
+      // EdgeContraction has merged some of the duplicates before the import counted them.
+      long duplicateCount =
+          task.getGraph().getEdgeCount()
+              - Long.parseLong(output.getSummaryOrThrow("dropped_self_loops"))
+              - Long.parseLong(output.getSummaryOrThrow("edge_count"));
+      properties.putInputSummary("dropped_duplicate_edges", Long.toString(duplicateCount));
+      output.putAllSummary(properties.getInputSummaryMap());
+    }
     StagedDirectory.Builder manifestDirectory = output.getDirectoriesBuilderList().getLast();
-    manifestDirectory.setLocation(manifestDirectory.getLocation() + "-strings");
+    manifestDirectory.setLocation(manifestDirectory.getLocation() + "-complete");
     var _ =
         StoredGraph.writeManifest(
             planner.getStorage(), getManifestLocation(output), manifest.build());
-    files.forEach(file -> output.getDirectoriesBuilder(0).addFileNames(file.getName()));
-    output.putSummary("id_type", IdType.STRING.getName());
   }
 
   private static DerivationStage getStage(DerivationStageKind kind) {

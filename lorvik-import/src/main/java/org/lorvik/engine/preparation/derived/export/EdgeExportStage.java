@@ -111,7 +111,11 @@ public final class EdgeExportStage implements DerivationStage {
             producer.addRows(rows);
             rows.flushRows();
           },
-          getFormat(task));
+          // A header could equal a vertex's id.
+          name.equals(VERTEX_FILE_NAME) && getFormat(task) == OutputFormat.CSV
+              ? OutputFormat.TSV
+              : getFormat(task),
+          /* quotesNullWords= */ true);
       output.commit();
     }
     task.output.addStagedDirectoriesBuilder().setLocation(directory).addFileNames(name);
@@ -169,16 +173,21 @@ public final class EdgeExportStage implements DerivationStage {
     }
     OutputFormat format = getFormat(planner);
     List<String> options = new ArrayList<>();
-    if (format == OutputFormat.TSV && graph.isWeighted()) {
+    if (format != OutputFormat.PARQUET && graph.isWeighted()) {
       options.add("weight_column=3");
     }
     if (format != OutputFormat.PARQUET && graph.getDictionary() != null) {
-      boolean isCsv = format == OutputFormat.CSV;
-      List<String> layout = List.of("delimiter=" + (isCsv ? "," : "tab"), "header=" + isCsv);
-      options.addAll(List.of("id_type=string", "comments=false", "quotes=doubled", "trim=false"));
-      options.addAll(layout);
+
+      options.addAll(
+          List.of(
+              "id_type=string", "comments=false", "quotes=doubled", "trim=false", "header=false"));
+      // An edge may equal the header, so that is skipped like a title.
+      options.addAll(
+          format == OutputFormat.CSV
+              ? List.of("delimiter=,", "skip_lines=1")
+              : List.of("delimiter=tab"));
       if (hasVertexFile) {
-        layout.forEach(option -> options.add("vertex_" + option));
+        options.addAll(List.of("vertex_delimiter=tab", "vertex_header=false"));
       }
     }
     options.forEach(option -> arguments.addAll(List.of("--input-option", option)));

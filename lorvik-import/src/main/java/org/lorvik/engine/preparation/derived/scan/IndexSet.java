@@ -136,7 +136,8 @@ final class IndexSet implements AutoCloseable {
   private int findSlot(long word) {
     int slot = (int) (word * multiplier >>> shift);
     for (long stored;
-        (stored = NativeMemory.getLong(slots, slot * SLOT_LONGS)) != word && stored != FREE; ) {
+        (stored = NativeMemory.getLong(slots, (long) slot * SLOT_LONGS)) != word
+            && stored != FREE; ) {
       slot = (slot + 1) & slotMask;
     }
     return slot * SLOT_LONGS;
