@@ -32,6 +32,20 @@ FROM distances LEFT JOIN (
   FROM edges JOIN distances ON id = source WHERE value < 9223372036854775807 GROUP BY target
 ) USING (id);
 
+CREATE TABLE host_links AS
+SELECT split_part(source, '/', 3) AS source_host, split_part(target, '/', 3) AS target_host, count(*) AS weight
+FROM edges WHERE source_host != target_host GROUP BY ALL;
+SELECT assert_true(bool_and(expected.weight IS NOT DISTINCT FROM actual.weight), 'host links')
+FROM host_links expected FULL JOIN 'night2/host-links/*.parquet' actual ON source = source_host AND target = target_host;
+
+SELECT assert_true(count(*) = 200 AND sum(abs(value - 0.15 / 200 - received)) < 1e-6, 'host ranks')
+FROM 'night2/host-ranks/*.parquet' JOIN (
+  SELECT target_host AS id, 0.85 * sum(share) AS received FROM (
+    SELECT target_host, value * weight / sum(weight) OVER (PARTITION BY source_host) AS share
+    FROM host_links JOIN 'night2/host-ranks/*.parquet' ON id = source_host
+  ) GROUP BY ALL
+) USING (id);
+
 -- Each site should be nearly one community, and a community should have few sites.
 SELECT assert_true(avg((a.value = b.value)::INT) > 0.9 AND count(DISTINCT a.value) > 50, 'communities')
 FROM edges JOIN communities a ON a.id = source JOIN communities b ON b.id = target;

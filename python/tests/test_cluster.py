@@ -47,6 +47,21 @@ def test_refuses_misspelled_parameter(client: lorvik.Client, edges: Path, tmp_pa
     assert len(client.list_jobs()) == job_count
 
 
+def test_derives_graphs(client: lorvik.Client, tmp_path: Path) -> None:
+    (tmp_path / "links").write_text("http://a.org/1 http://b.org/\nhttp://a.org/2 http://c.org/\n")
+    (tmp_path / "added").write_text("http://a.org/3 http://b.org/\n")
+    pages, updated, hosts = tmp_path / "pages", tmp_path / "updated", tmp_path / "hosts"
+    client.submit_import(input=tmp_path / "links", output=pages).wait_for_completion()
+    client.submit_update(pages, add_edges=tmp_path / "added", output=updated).wait_for_completion()
+    client.submit_contraction(updated, by="host", output=hosts).wait_for_completion()
+    client.submit_export(hosts, output=tmp_path / "edges").wait_for_completion()
+    client.submit_run(
+        "bfs", input=hosts, output=tmp_path / "hops", parameters={"source": "b.org"}, reverse=True
+    ).wait_for_completion()
+    assert (tmp_path / "edges/part-00000").read_text() == "a.org\tb.org\t2.0\na.org\tc.org\t1.0\n"
+    assert (tmp_path / "hops/part-00000").read_text().startswith("a.org\t1\nb.org\t0\n")
+
+
 def test_refuses_certificate_of_another_secret(cluster: Path, tmp_path: Path) -> None:
     document = json.loads((cluster / "cluster.json").read_text())
     (tmp_path / "cluster.json").write_text(json.dumps(document | {"secret": "other"}))
