@@ -104,7 +104,8 @@ def earlier_releases_graphs_are_derived(directory):
             edges = export_edges(cluster, graph, f"{name}-edges")
             removed = min(edges)[:2]
             removal = write_lines(directory / f"{name}.txt", [removed])
-            run_job(cluster, f"{name}-updated", "graph", "update", graph, "--remove-edges", removal)
+            options = ["--remove-edges", removal, "--remove-edges-option", "header=false"]
+            run_job(cluster, f"{name}-updated", "graph", "update", graph, *options)
             updated_edges = export_edges(cluster, cluster.directory / f"{name}-updated", f"{name}-updated-edges")
             if read_output(cluster.directory / f"{name}-old") != read_output(cluster.directory / f"{name}-new"):
                 violations.append(f"the export of the graph of {name} imports to another graph")
