@@ -1,6 +1,5 @@
 package org.lorvik.engine.job;
 
-import java.util.Locale;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.VertexOrder;
@@ -35,10 +34,15 @@ public final class JobSpecs {
     };
   }
 
-  /**
-   * Returns the action's name in a job's status: run, generate, import, contract, update or export.
-   */
+  /** Returns the action's name in a job's status. */
   public static String getActionName(JobSpec spec) {
-    return spec.getActionCase().name().toLowerCase(Locale.ROOT).replace("_graph", "");
+    return switch (spec.getActionCase()) {
+      case RUN -> "run";
+      case GENERATE -> "generate";
+      case IMPORT_GRAPH, ACTION_NOT_SET -> "import";
+      case CONTRACT_GRAPH -> "contract";
+      case UPDATE_GRAPH -> "update";
+      case EXPORT_GRAPH -> "export";
+    };
   }
 }

@@ -310,6 +310,37 @@ class DerivedGraphTest {
   }
 
   @Test
+  void selfLoopsThatRelease83b555bStoredOnceAreKept() throws IOException {
+    String graph = importLines("1 1", "2 2", "3 3", "3 4", "4 3");
+    String location = graph + "/graph.manifest";
+    GraphManifest.Builder manifest = StoredGraph.readManifest(cluster.files, location).toBuilder();
+    manifest.getPropertiesBuilder().setUndirected(true);
+    cluster.files.deleteRecursively(location);
+    var _ = StoredGraph.writeManifest(cluster.files, location, manifest.build());
+    writeFile("mem:/added", Stream.of("2 2"));
+    NamedGraph expected =
+        NamedGraph.fromLines(
+            List.of(),
+            List.of(
+                new Link("1", "1", 1),
+                new Link("2", "2", 1),
+                new Link("3", "3", 1),
+                new Link("3", "4", 1)),
+            true);
+
+    assertThat(
+            readGraph(runJob(JobSpec.newBuilder().setImportGraph(TestCluster.createInput(graph)))))
+        .isEqualTo(expected);
+    assertThat(
+            readGraph(
+                runJob(
+                    JobSpec.newBuilder()
+                        .setUpdateGraph(
+                            createUpdate(graph).putOptions("drop_duplicate_edges", "true")))))
+        .isEqualTo(expected);
+  }
+
+  @Test
   void invalidWeightStaysKnownUntilItsEdgeIsFiltered() throws IOException {
     String graph = importLines("1 2 5", "2 3 -1", "3 1 4");
     for (String filter : List.of("weight<5", "weight>0")) {

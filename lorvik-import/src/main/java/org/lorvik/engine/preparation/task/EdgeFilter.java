@@ -28,6 +28,7 @@ public final class EdgeFilter {
   private boolean hasPairedSelfLoops;
 
   private boolean expectsReverseSelfLoop;
+  private long selfLoopSource;
 
   public EdgeFilter(Map<String, String> options) {
     this(options, GraphProperties.getDefaultInstance());
@@ -92,7 +93,9 @@ public final class EdgeFilter {
       int last = kept.count - 1;
       boolean isPaired = hasPairedSelfLoops && !dropsSelfLoops && source == target;
       if (isPaired) {
-        expectsReverseSelfLoop = !expectsReverseSelfLoop;
+        // An updated graph of release 83b555b may have a self-loop without its reverse.
+        expectsReverseSelfLoop = !expectsReverseSelfLoop || source != selfLoopSource;
+        selfLoopSource = source;
         if (!expectsReverseSelfLoop) {
           continue;
         }
