@@ -31,6 +31,7 @@ import org.lorvik.engine.preparation.task.StoredInputs;
 import org.lorvik.engine.proto.ContractSpec;
 import org.lorvik.engine.proto.ExportSpec;
 import org.lorvik.engine.proto.GraphDescriptor;
+import org.lorvik.engine.proto.GraphManifest;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.JobSpec;

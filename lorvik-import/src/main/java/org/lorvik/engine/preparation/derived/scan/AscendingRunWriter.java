@@ -11,7 +11,7 @@ import org.lorvik.engine.preparation.sort.SortContext;
 import org.lorvik.engine.proto.SortedRun;
 
 /** Writes records whose keys ascend as one run, or as none if there are no records. */
-public final class AscendingRunWriter implements RecordSink, AutoCloseable {
+public final class AscendingRunWriter implements RecordSink, BatchSink, AutoCloseable {
   private final SortContext task;
   private final RecordBatch batch = new RecordBatch();
   private final BatchSink batchSink = this::writeBatch;
@@ -28,6 +28,12 @@ public final class AscendingRunWriter implements RecordSink, AutoCloseable {
 
   public void addRecord(long key, long value) throws IOException {
     addRecord(key, value, UNIT_WEIGHT);
+  }
+
+  @Override
+  public void addBatch(RecordBatch records) throws IOException {
+    batch.flushRecords(batchSink);
+    writeBatch(records);
   }
 
   public List<SortedRun> finishRuns() throws IOException {

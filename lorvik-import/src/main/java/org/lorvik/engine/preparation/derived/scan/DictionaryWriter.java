@@ -1,6 +1,7 @@
 package org.lorvik.engine.preparation.derived.scan;
 
 import java.io.IOException;
+import java.util.List;
 import org.lorvik.engine.graph.StringFileWriter;
 import org.lorvik.engine.preparation.task.SectionWriter;
 import org.lorvik.engine.preparation.vertices.StringSortStage;
@@ -26,6 +27,12 @@ public final class DictionaryWriter implements AutoCloseable {
 
   public void addString(byte[] bytes) throws IOException {
     writer.addString(bytes, bytes.length, 0);
+  }
+
+  public void addStrings(List<byte[]> strings) throws IOException {
+    for (byte[] string : strings) {
+      addString(string);
+    }
   }
 
   public void commitFile() throws IOException {

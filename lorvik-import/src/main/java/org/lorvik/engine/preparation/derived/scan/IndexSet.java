@@ -102,6 +102,12 @@ final class IndexSet implements AutoCloseable {
         + Long.bitCount(NativeMemory.getLong(slots, slot + 1) & ~(-1L << index));
   }
 
+  void convertToOrdinals(long[] column, int count) {
+    for (int index = 0; index < count; index++) {
+      column[index] = getOrdinal(column[index]);
+    }
+  }
+
   @Override
   public void close() {
     buffer.close();

@@ -5,7 +5,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
@@ -48,14 +47,21 @@ public final class MappedEdges implements AutoCloseable {
       }
       startSlice(slices.next());
     }
-    IndexSet set = Objects.requireNonNull(endpoints);
+    IndexSet set = endpoints;
     long address = values.getAddress();
     for (int start = 0, end; start < batch.count; start = end) {
       end = batch.findKeyEnd(start, batch.count);
       Arrays.fill(
-          batch.keys, start, end, NativeMemory.getLong(address, set.getOrdinal(batch.keys[start])));
+          batch.keys,
+          start,
+          end,
+          NativeMemory.getLong(
+              address, set == null ? batch.keys[start] : set.getOrdinal(batch.keys[start])));
     }
-    mapIndexes(batch.values, batch.count, set, address);
+    if (set != null) {
+      set.convertToOrdinals(batch.values, batch.count);
+    }
+    gatherValues(batch.values, batch.count, address);
     return true;
   }
 
@@ -73,14 +79,24 @@ public final class MappedEdges implements AutoCloseable {
     values = NativeBuffer.createEmpty();
   }
 
-  private static void mapIndexes(long[] column, int count, IndexSet set, long valuesAddress) {
+  private static void gatherValues(long[] column, int count, long valuesAddress) {
     for (int index = 0; index < count; index++) {
-      column[index] = NativeMemory.getLong(valuesAddress, set.getOrdinal(column[index]));
+      column[index] = NativeMemory.getLong(valuesAddress, column[index]);
     }
   }
 
   private void startSlice(EdgeSlice slice) throws IOException {
     close();
+    edges = new EdgeCursor(task, slice.getGraph(), slice.getFirstEdge(), slice.getEndEdge());
+    if (!slice.hasRequests()) {
+      values =
+          task.task
+              .getBufferManager()
+              .allocateLongs(
+                  (int) task.getGraph(slice.getGraph()).getVertexCount(), VertexLookup.NO_VALUE);
+      VertexLookup.loadValues(task, task.getFirstKey(slice.getGraph()), values);
+      return;
+    }
     endpoints = IndexSet.readRequests(task, slice);
     int expectedCount = endpoints.getIndexCount();
     values = task.task.getBufferManager().allocateBuffer((long) expectedCount * Long.BYTES);
@@ -104,6 +120,5 @@ public final class MappedEdges implements AutoCloseable {
           "slice %x received %d values, expected %d"
               .formatted(slice.getKey(), valueCount, expectedCount));
     }
-    edges = new EdgeCursor(task, slice.getGraph(), slice.getFirstEdge(), slice.getEndEdge());
   }
 }

@@ -12,6 +12,7 @@ import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.graph.StringDictionary;
 import org.lorvik.engine.graph.VertexTable;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.table.JoinedTable;
 
 /**
@@ -65,13 +66,36 @@ public final class SortedIds implements AutoCloseable {
     return graph.getIdMap().isClustered() ? selectRange(rank).getIndex(getPosition(rank)) : rank;
   }
 
-  /** Requires a graph in id order. */
-  public int getOutDegree(long rank) throws IOException {
-    var _ = selectRange(rank);
-    if (vertices == null) {
+  /** Returns the keys of 1 to {@code maxCount} vertices from {@code rank} on. */
+  public byte[][] getKeys(long rank, int maxCount) throws IOException {
+    var _ = getKey(rank);
+    int offset = (int) (rank - firstKeyRank);
+    return Arrays.copyOfRange(keys, offset, Math.min(keys.length, offset + maxCount));
+  }
+
+  /**
+   * Replaces {@code batch} by records (id, index, out-degree) of some vertices from {@code rank} up
+   * to {@code endRank}. The degrees of a clustered graph are undefined.
+   */
+  public void readVertices(long rank, long endRank, RecordBatch batch) throws IOException {
+    IdMap.Range rangeIds = selectRange(rank);
+    int first = getPosition(rank);
+    batch.count =
+        (int) Math.min(RecordBatch.CAPACITY, Math.min(endRank, firstRanks[range + 1]) - rank);
+    if (vertices == null && !graph.getIdMap().isClustered()) {
       vertices = graph.loadVertices(range);
     }
-    return NativeMemory.getInt(vertices.getOutDegreesAddress(), getPosition(rank));
+    copyVertices(rangeIds, vertices == null ? 0 : vertices.getOutDegreesAddress(), first, batch);
+  }
+
+  private static void copyVertices(IdMap.Range ids, long degrees, int first, RecordBatch batch) {
+    for (int index = 0; index < batch.count; index++) {
+      batch.setRecord(
+          index,
+          ids.getId(first + index),
+          ids.getIndex(first + index),
+          degrees == 0 ? 0 : NativeMemory.getInt(degrees, first + index));
+    }
   }
 
   /** Returns the number of vertices whose key is below {@code key}. */

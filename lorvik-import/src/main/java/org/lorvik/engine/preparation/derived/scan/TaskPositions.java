@@ -36,6 +36,12 @@ public final class TaskPositions {
     return firstRanks[(int) (position >>> NUMBER_BITS)] + (position & ((1L << NUMBER_BITS) - 1));
   }
 
+  public void convertToRanks(long[] column, int count) {
+    for (int index = 0; index < count; index++) {
+      column[index] = getRank(column[index]);
+    }
+  }
+
   public long getPosition(long rank) {
     int taskIndex = RangeBounds.findRange(firstRanks, 0, firstRanks.length, rank);
     return getFirstPosition(taskIndex) + rank - firstRanks[taskIndex];

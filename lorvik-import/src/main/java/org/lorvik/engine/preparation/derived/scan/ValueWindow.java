@@ -43,17 +43,7 @@ final class ValueWindow implements AutoCloseable {
     if (usesStrings) {
       loadStrings();
     } else {
-      long firstKey = task.getFirstKey(graph) + firstIndex;
-      VertexLookup.readValues(
-          task,
-          firstKey,
-          firstKey + vertexCount,
-          batch -> {
-            for (int index = 0; index < batch.count; index++) {
-              NativeMemory.setLong(
-                  values.getAddress(), batch.keys[index] - firstKey, batch.values[index]);
-            }
-          });
+      VertexLookup.loadValues(task, task.getFirstKey(graph) + firstIndex, values);
     }
     return firstIndex + vertexCount;
   }

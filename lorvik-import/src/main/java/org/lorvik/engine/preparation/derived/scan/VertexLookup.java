@@ -3,6 +3,8 @@ package org.lorvik.engine.preparation.derived.scan;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.preparation.ids.IdBitmap;
 import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
@@ -30,6 +32,8 @@ import org.lorvik.engine.proto.SortedRun;
  *   <li>{@link MappedEdges} or {@link StringEdges} reads a slice's edges again, with its responses.
  * </ol>
  *
+ * <p>A task for which all values are few enough loads them instead, as in a broadcast join.
+ *
  * <p>A string response is the id's bytes and at least one zero byte, in both fields of its records.
  */
 public final class VertexLookup implements DerivationStage {
@@ -38,6 +42,7 @@ public final class VertexLookup implements DerivationStage {
 
   private static final int MIN_SLICE_CAPACITY = 4 * RecordBatch.CAPACITY;
   private static final int MAX_SLICE_CAPACITY = 1 << 26;
+  private static final int MAX_BROADCAST_VERTICES_PER_EDGE = 12;
   private static final int BYTES_PER_WORD = 64;
   private static final int ESTIMATED_BYTES_PER_STRING = 96;
   private static final int SLICE_KEY_FIELD_BITS = 24;
@@ -50,6 +55,21 @@ public final class VertexLookup implements DerivationStage {
 
   public static boolean usesStrings(DerivationTask task) {
     return usesStrings(task.step, task.getGraph().getProperties());
+  }
+
+  /** Replaces the values of the vertices from {@code firstKey} on by those of their records. */
+  static void loadValues(DerivationTask task, long firstKey, NativeBuffer values)
+      throws IOException {
+    long address = values.getAddress();
+    readValues(
+        task,
+        firstKey,
+        firstKey + values.getSize() / Long.BYTES,
+        batch -> {
+          for (int index = 0; index < batch.count; index++) {
+            NativeMemory.setLong(address, batch.keys[index] - firstKey, batch.values[index]);
+          }
+        });
   }
 
   /** Requests the endpoints of the input graph's edges that first_edges gives this task. */
@@ -88,8 +108,8 @@ public final class VertexLookup implements DerivationStage {
         firstKey,
         endKey,
         batch -> {
-          for (int index = 0; hasPositions && index < batch.count; index++) {
-            batch.values[index] = positions.getRank(batch.values[index]);
+          if (hasPositions) {
+            positions.convertToRanks(batch.values, batch.count);
           }
           sink.addBatch(batch);
         });
@@ -107,7 +127,12 @@ public final class VertexLookup implements DerivationStage {
     if (readerKind != null) {
       stage.setReaderKind(readerKind);
     }
-    return DerivationTask.planTasks(state, planner.chooseTaskCount());
+    boolean hasRequests =
+        planner.step.hasEdgeList()
+            || stage.getData().getSlicesList().stream().anyMatch(EdgeSlice::hasRequests);
+    return hasRequests
+        ? DerivationTask.planTasks(state, planner.chooseTaskCount())
+        : planReader(planner, state);
   }
 
   @Override
@@ -116,7 +141,7 @@ public final class VertexLookup implements DerivationStage {
       int graphIndex = graph;
       List<SortedRun> requests =
           task.stage.getData().getSlicesList().stream()
-              .filter(slice -> slice.getGraph() == graphIndex)
+              .filter(slice -> slice.getGraph() == graphIndex && slice.hasRequests())
               .map(EdgeSlice::getRequests)
               .toList();
       if (!requests.isEmpty() || (graph == DerivationTask.INPUT && task.step.hasEdgeList())) {
@@ -136,17 +161,21 @@ public final class VertexLookup implements DerivationStage {
 
   @Override
   public NextStep finishStage(DerivationTask planner, PreparationResult results) {
-    PreparationState.Builder state =
-        planner.createNextState(planner.stage.getReaderKind(), results);
-    int taskCount = planner.stage.getFirstEdgesCount() - 1;
-    if (!planner.stage.hasReaderKind()) {
+    return planReader(
+        planner, planner.createNextState(DerivationStageKind.LOOK_UP_VERTICES, results));
+  }
+
+  private static NextStep planReader(DerivationTask planner, PreparationState.Builder state) {
+    DerivationStageState.Builder stage = DerivationTask.getStageBuilder(state);
+    int taskCount = stage.getFirstEdgesCount() - 1;
+    if (!stage.hasReaderKind()) {
       state
           .setPhase(PreparationPhase.READ_GRAPH)
           .setSmallIdLimit(
               IdBitmap.chooseIdLimit(planner.task.getContext(), planner.countRecords()));
       return DerivationTask.planTasks(state, taskCount);
     }
-    DerivationTask.getStageBuilder(state).getDataBuilder().clearValueRuns();
+    stage.setKind(stage.getReaderKind());
     // The last task of an export writes the vertices without edges.
     return DerivationTask.planTasks(state, planner.step.hasEdgeList() ? taskCount + 1 : taskCount);
   }
@@ -157,6 +186,23 @@ public final class VertexLookup implements DerivationStage {
 
   private static void requestEndpoints(DerivationTask task, int graph, long firstEdge, long endEdge)
       throws IOException {
+    long key = getFirstSliceKey(graph, task.task.getTaskIndex());
+    long vertexCount = task.getGraph(graph).getVertexCount();
+    // An export needs the requests to find the vertices without edges.
+    if (!task.step.hasEdgeList()
+        && !usesStrings(task)
+        && vertexCount
+            <= Math.min(
+                MAX_BROADCAST_VERTICES_PER_EDGE * (endEdge - firstEdge),
+                Math.min(MAX_SLICE_CAPACITY, task.task.getMemoryBytes(3) / Long.BYTES))) {
+      task.result
+          .addSlicesBuilder()
+          .setGraph(graph)
+          .setFirstEdge(firstEdge)
+          .setEndEdge(endEdge)
+          .setKey(key);
+      return;
+    }
     long usefulCount =
         Math.min(MAX_SLICE_CAPACITY - MIN_SLICE_CAPACITY, 2 * (endEdge - firstEdge))
             + MIN_SLICE_CAPACITY;
@@ -170,7 +216,6 @@ public final class VertexLookup implements DerivationStage {
                 ? StringEdges.getMaxBytes(task) / ESTIMATED_BYTES_PER_STRING
                 : task.task.getMemoryBytes(2) / Long.BYTES);
     RecordBatch batch = new RecordBatch();
-    long key = getFirstSliceKey(graph, task.task.getTaskIndex());
     try (EdgeCursor edges = new EdgeCursor(task, graph, firstEdge, endEdge)) {
       for (long start = firstEdge; edges.readBatch(batch); start = edges.getNextEdge(), key++) {
         try (IndexSet endpoints =

@@ -6,20 +6,41 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.preparation.derived.scan.DerivationTask;
 import org.lorvik.engine.preparation.derived.scan.SortedIds;
+import org.lorvik.engine.preparation.sort.RecordBatch;
 
 /**
- * Consecutive vertices of one of an update's graphs, by ascending key. An absent graph has none.
+ * Consecutive vertices of one of an update's graphs, by ascending id, in batches. An absent graph
+ * has none.
  */
 final class MergeInput implements AutoCloseable {
+  /**
+   * Per vertex of the batch: the 64 bits of an integer id, its index, and its out-degree in id
+   * order.
+   */
+  final RecordBatch batch = new RecordBatch();
+
+  final long firstLookupKey;
+
+  /** The batch's string ids, or none. */
+  byte[][] strings = new byte[0][];
+
+  int position;
+
   private final @Nullable SortedIds ids;
   private final long vertexCount;
-  private final long firstLookupKey;
+  private final boolean hasStringIds;
+  private final boolean isUnsigned;
+
+  /** The rank after the batch. */
   private long rank;
+
   private long endRank;
 
   MergeInput(DerivationTask task, int graph) {
     ids = task.hasGraph(graph) ? new SortedIds(task.getGraph(graph)) : null;
     vertexCount = task.hasGraph(graph) ? task.getGraph(graph).getVertexCount() : 0;
+    isUnsigned = task.hasGraph(graph) && task.getGraph(graph).getProperties().getUnsignedIds();
+    hasStringIds = task.getGraph().getDictionary() != null;
     firstLookupKey = task.getFirstKey(graph);
   }
 
@@ -29,42 +50,55 @@ final class MergeInput implements AutoCloseable {
   }
 
   /**
-   * Selects the keys from the first of {@code other} up to the one after its last, so that the
-   * tasks cover all keys.
+   * Selects the ids from the first of {@code other} up to the one after its last, so that the tasks
+   * cover all ids.
    */
-  void selectKeysOf(MergeInput other) throws IOException {
+  void selectIdsOf(MergeInput other) throws IOException {
     if (ids != null) {
       selectRanks(findBound(other, other.rank), findBound(other, other.endRank));
     }
   }
 
   boolean hasVertex() {
-    return rank < endRank;
+    return position < batch.count;
   }
 
-  void skipVertex() {
-    rank++;
+  boolean needsBatch() {
+    return position == batch.count && rank < endRank;
   }
 
-  byte[] getKey() throws IOException {
-    return getIds().getKey(rank);
+  /** Loads the next batch if this one is consumed. */
+  void loadBatch() throws IOException {
+    if (!needsBatch()) {
+      return;
+    }
+    getIds().readVertices(rank, endRank, batch);
+    if (hasStringIds) {
+      strings = getIds().getKeys(rank, batch.count);
+      batch.count = strings.length;
+    }
+    batch.addToColumn(batch.keys, isUnsigned ? Long.MIN_VALUE : 0);
+    rank += batch.count;
+    position = 0;
   }
 
-  /** Compares the current key with {@code key}. After the last vertex, the result is positive. */
-  int compareKey(byte[] key) throws IOException {
-    return hasVertex() ? Arrays.compareUnsigned(getKey(), key) : 1;
+  /** Compares the current ids of two inputs that both have a vertex. */
+  int compareIds(MergeInput other) {
+    if (hasStringIds) {
+      return Arrays.compareUnsigned(strings[position], other.strings[other.position]);
+    }
+    long bits = batch.keys[position];
+    long otherBits = other.batch.keys[other.position];
+    int signOrder = Boolean.compare(isUnsigned || bits >= 0, other.isUnsigned || otherBits >= 0);
+    return signOrder != 0 ? signOrder : Long.compareUnsigned(bits, otherBits);
   }
 
-  long getIndex() throws IOException {
-    return getIds().getIndex(rank);
+  long getIndex() {
+    return batch.values[position];
   }
 
-  long getLookupKey() throws IOException {
-    return firstLookupKey + getIndex();
-  }
-
-  int getOutDegree() throws IOException {
-    return getIds().getOutDegree(rank);
+  int getOutDegree() {
+    return (int) batch.weights[position];
   }
 
   @Override

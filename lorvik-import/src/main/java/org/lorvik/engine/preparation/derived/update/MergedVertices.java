@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import org.lorvik.engine.preparation.derived.scan.DerivationTask;
 import org.lorvik.engine.preparation.derived.scan.TaskPositions;
-import org.lorvik.engine.preparation.sort.RecordSink;
+import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.preparation.task.SectionWriter;
 
@@ -29,12 +29,15 @@ final class MergedVertices implements AutoCloseable {
   }
 
   /** Passes the next range's records (rank, id, old index), in ascending order. */
-  void readRange(int range, RecordSink sink) throws IOException {
-    reader.readRecords(
+  void readRange(int range, BatchSink sink) throws IOException {
+    reader.readBatches(
         range,
-        (position, id, oldIndex) -> {
-          long rank = positions.getRank(position);
-          sink.addRecord(rank, hasStringIds ? rank : id, oldIndex);
+        batch -> {
+          positions.convertToRanks(batch.keys, batch.count);
+          if (hasStringIds) {
+            System.arraycopy(batch.keys, 0, batch.values, 0, batch.count);
+          }
+          sink.addBatch(batch);
         });
   }
 

@@ -41,14 +41,19 @@ public final class PlacementStage implements DerivationStage {
               votes.clearRecords();
               vertices.readRange(
                   range,
-                  (rank, id, oldIndex) -> {
-                    long winner = NativeMemory.getLong(winners.getAddress(), rank - firstRank);
-                    long partition =
-                        oldIndex != VertexMergeStage.NEW_VERTEX
-                            ? graph.findPartition(oldIndex)
-                            : (winner == Election.NO_VOTE ? rank : winner)
-                                % graph.getPartitionCount();
-                    members.addRecord(partition, rank, id);
+                  batch -> {
+                    for (int index = 0; index < batch.count; index++) {
+                      long rank = batch.keys[index];
+                      long oldIndex = batch.weights[index];
+                      long winner = NativeMemory.getLong(winners.getAddress(), rank - firstRank);
+                      long partition =
+                          oldIndex != VertexMergeStage.NEW_VERTEX
+                              ? graph.findPartition(oldIndex)
+                              : (winner == Election.NO_VOTE ? rank : winner)
+                                  % graph.getPartitionCount();
+                      batch.setRecord(index, partition, rank, batch.values[index]);
+                    }
+                    members.addBatch(batch);
                   });
             }
           });

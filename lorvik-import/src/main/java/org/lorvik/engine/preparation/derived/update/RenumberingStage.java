@@ -2,14 +2,15 @@ package org.lorvik.engine.preparation.derived.update;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
 import org.lorvik.engine.graph.IdMap;
 import org.lorvik.engine.graph.SectionBuilder;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.derived.scan.AscendingRunWriter;
 import org.lorvik.engine.preparation.derived.scan.DerivationStage;
 import org.lorvik.engine.preparation.derived.scan.DerivationTask;
 import org.lorvik.engine.preparation.derived.scan.VertexLookup;
+import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
@@ -78,7 +79,8 @@ public final class RenumberingStage implements DerivationStage {
         .getDataBuilder()
         .clearFirstIds()
         .clearVertexRuns()
-        .clearMatchRuns()
+        .clearAddedRuns()
+        .clearRemovedRuns()
         .clearPlacementRuns();
     return VertexLookup.planStage(planner, state, DerivationStageKind.SORT_CHANGES);
   }
@@ -89,12 +91,16 @@ public final class RenumberingStage implements DerivationStage {
     long[] firstIndexes =
         isClustered ? task.task.getUnfinishedTable().getFirstVertexIndexes() : new long[0];
     try (MergedVertices vertices = new MergedVertices(task);
-        ShuffleReader matches =
-            task.task.openRuns(data.getMatchRunsList(), vertices.firstPositions);
+        ShuffleReader added = task.task.openRuns(data.getAddedRunsList(), vertices.firstPositions);
+        ShuffleReader removed =
+            task.task.openRuns(data.getRemovedRunsList(), vertices.firstPositions);
         ShuffleReader offsets =
             task.task.openRuns(data.getPlacementRunsList(), vertices.firstRanks);
-        RecordSorter oldValues = RecordSorter.createForShuffle(task.task, 6);
-        RecordSorter changeValues = RecordSorter.createForShuffle(task.task, 2);
+        // Only the old indexes of a clustered graph do not ascend with the ids.
+        RecordSorter oldSorter = RecordSorter.createForShuffle(task.task, 6);
+        AscendingRunWriter oldValues = new AscendingRunWriter(task.task);
+        AscendingRunWriter addedValues = new AscendingRunWriter(task.task);
+        AscendingRunWriter removedValues = new AscendingRunWriter(task.task);
         SectionBuilder section = new SectionBuilder(task.task.getBufferManager());
         SectionWriter writer = new SectionWriter(task.task, "ids")) {
       task.task.forEachItem(
@@ -105,34 +111,32 @@ public final class RenumberingStage implements DerivationStage {
                 task.task
                     .getBufferManager()
                     .allocateBuffer(isClustered ? (long) count * Long.BYTES : 0)) {
-              long indexes = buffer.getAddress();
+              long indexes = isClustered ? buffer.getAddress() : 0;
               offsets.readRecords(
                   range,
                   (rank, partition, offset) ->
                       NativeMemory.setLong(
                           indexes, rank - firstRank, firstIndexes[(int) partition] + offset));
-              LongUnaryOperator indexOfRank =
-                  rank -> isClustered ? NativeMemory.getLong(indexes, rank - firstRank) : rank;
               AscendingListWriter ids = new AscendingListWriter(section);
               vertices.readRange(
                   range,
-                  (rank, id, oldIndex) -> {
-                    if (rank == firstRank) {
-                      task.result.addFirstIds(id);
+                  batch -> {
+                    if (ids.getCount() == 0) {
+                      task.result.addFirstIds(batch.values[0]);
                     }
-                    ids.addValue(id);
-                    if (oldIndex != VertexMergeStage.NEW_VERTEX) {
-                      oldValues.addRecord(
-                          oldIndex, indexOfRank.applyAsLong(rank), RecordSink.UNIT_WEIGHT);
-                    }
+                    ids.addValues(batch.values, batch.count);
+                    convertToValues(batch, batch.weights, indexes, firstRank)
+                        .flushRecords(isClustered ? oldSorter : oldValues);
                   });
-              matches.readRecords(
-                  range,
-                  (position, key, _) ->
-                      changeValues.addRecord(
-                          key,
-                          indexOfRank.applyAsLong(vertices.positions.getRank(position)),
-                          RecordSink.UNIT_WEIGHT));
+              for (ShuffleReader matches : List.of(added, removed)) {
+                matches.readBatches(
+                    range,
+                    batch -> {
+                      vertices.positions.convertToRanks(batch.keys, batch.count);
+                      convertToValues(batch, batch.values, indexes, firstRank)
+                          .flushRecords(matches.equals(added) ? addedValues : removedValues);
+                    });
+              }
               writer.writeSection(section, SectionKind.VERTEX_IDS, range, count);
               if (isClustered) {
                 IdMap.appendIndexes(section, indexes, count);
@@ -141,9 +145,33 @@ public final class RenumberingStage implements DerivationStage {
             }
           });
       task.result
+          .addAllValueRuns(oldSorter.finishRuns())
           .addAllValueRuns(oldValues.finishRuns())
-          .addAllValueRuns(changeValues.finishRuns());
+          .addAllValueRuns(addedValues.finishRuns())
+          .addAllValueRuns(removedValues.finishRuns());
       task.output.addAllColumns(writer.commitFile().getColumnsList());
     }
+  }
+
+  /**
+   * Replaces records whose keys are ranks by (lookup key, new index), without the new vertices.
+   *
+   * @param indexes the address of each new index from {@code firstRank} on, or 0 in id order
+   */
+  private static RecordBatch convertToValues(
+      RecordBatch batch, long[] lookupKeys, long indexes, long firstRank) {
+    int count = 0;
+    for (int index = 0; index < batch.count; index++) {
+      long rank = batch.keys[index];
+      long key = lookupKeys[index];
+      batch.setRecord(
+          count,
+          key,
+          indexes == 0 ? rank : NativeMemory.getLong(indexes, rank - firstRank),
+          RecordSink.UNIT_WEIGHT);
+      count += key == VertexMergeStage.NEW_VERTEX ? 0 : 1;
+    }
+    batch.count = count;
+    return batch;
   }
 }

@@ -7,10 +7,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
-import org.lorvik.engine.preparation.derived.scan.AscendingRunWriter;
 import org.lorvik.engine.preparation.derived.scan.DerivationStage;
 import org.lorvik.engine.preparation.derived.scan.DerivationTask;
-import org.lorvik.engine.preparation.derived.scan.DictionaryWriter;
 import org.lorvik.engine.preparation.derived.scan.IdKeys;
 import org.lorvik.engine.preparation.derived.scan.SortedIds;
 import org.lorvik.engine.preparation.derived.scan.TaskPositions;
@@ -30,7 +28,7 @@ import org.lorvik.formats.input.IdType;
 /**
  * Starts an update: merges one range of the graph's ids with those of the added edges. It writes
  * the result as vertex_runs (position, id, old index), and the vertices of the added and removed
- * edges as match_runs (position, lookup key). See {@link TaskPositions}.
+ * edges as added_runs and removed_runs (position, lookup key). See {@link TaskPositions}.
  */
 public final class VertexMergeStage implements DerivationStage {
   /** The old index of a vertex that only the added edges have. */
@@ -80,9 +78,9 @@ public final class VertexMergeStage implements DerivationStage {
         MergeInput added = new MergeInput(task, DerivationTask.ADDED);
         MergeInput removed = new MergeInput(task, DerivationTask.REMOVED)) {
       old.selectRanks(firstRank, endRank);
-      added.selectKeysOf(old);
-      removed.selectKeysOf(old);
-      mergeVertices(task, old, added, removed);
+      added.selectIdsOf(old);
+      removed.selectIdsOf(old);
+      new VertexMerger(task, old, added, removed).writeVertices();
     }
     if (task.getGraph().getIdMap().isClustered()) {
       VertexLookup.requestShare(task, DerivationTask.ADDED);
@@ -145,67 +143,6 @@ public final class VertexMergeStage implements DerivationStage {
             "the updated graph would have both the negative id %s and an id of 2^63 or more; ids are either signed or unsigned"
                 .formatted(ids.formatId(0)));
       }
-    }
-  }
-
-  private static void mergeVertices(
-      DerivationTask task, MergeInput old, MergeInput added, MergeInput removed)
-      throws IOException {
-    StoredGraph graph = task.getGraph();
-    boolean isClustered = graph.getIdMap().isClustered();
-    long idOffset =
-        task.task.getState().getManifest().getProperties().getUnsignedIds() ? Long.MIN_VALUE : 0;
-    long firstPosition = TaskPositions.getFirstPosition(task.task.getTaskIndex());
-    long position = firstPosition;
-    PartitionCutter cutter = new PartitionCutter(task);
-    try (AscendingRunWriter vertices = new AscendingRunWriter(task.task);
-        AscendingRunWriter matches = new AscendingRunWriter(task.task);
-        AscendingRunWriter values = new AscendingRunWriter(task.task);
-        DictionaryWriter dictionary =
-            graph.getDictionary() == null ? null : new DictionaryWriter(task)) {
-      for (; old.hasVertex() || added.hasVertex(); position++) {
-        int order = old.hasVertex() ? -added.compareKey(old.getKey()) : 1;
-        byte[] key = order <= 0 ? old.getKey() : added.getKey();
-        long oldIndex = order <= 0 ? old.getIndex() : NEW_VERTEX;
-        vertices.addRecord(
-            position, dictionary == null ? IdKeys.decodeBits(key, 0) + idOffset : 0, oldIndex);
-        if (dictionary != null) {
-          dictionary.addString(key);
-        }
-        if (!isClustered) {
-          cutter.addVertex(
-              position,
-              oldIndex,
-              order <= 0 ? old.getOutDegree() : 0,
-              order >= 0 ? added.getOutDegree() : 0);
-        }
-        if (order >= 0) {
-          matches.addRecord(position, added.getLookupKey());
-          if (isClustered) {
-            values.addRecord(
-                added.getLookupKey(), order == 0 ? graph.findPartition(oldIndex) : ~position);
-          }
-          added.skipVertex();
-        }
-        if (order <= 0) {
-          while (removed.compareKey(key) < 0) {
-            removed.skipVertex();
-          }
-          if (removed.compareKey(key) == 0) {
-            matches.addRecord(position, removed.getLookupKey());
-          }
-          old.skipVertex();
-        }
-      }
-      if (dictionary != null) {
-        dictionary.commitFile();
-      }
-      task.result
-          .addPositionCounts(position - firstPosition)
-          .addAllPartitionStarts(cutter.finishStarts())
-          .addAllVertexRuns(vertices.finishRuns())
-          .addAllMatchRuns(matches.finishRuns())
-          .addAllValueRuns(values.finishRuns());
     }
   }
 }

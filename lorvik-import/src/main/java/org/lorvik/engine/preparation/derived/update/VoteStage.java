@@ -54,7 +54,11 @@ public final class VoteStage implements DerivationStage {
   public NextStep finishStage(DerivationTask planner, PreparationResult results) {
     PreparationState.Builder state =
         planner.createNextState(DerivationStageKind.PLACE_NEW_VERTICES, results);
-    DerivationTask.getStageBuilder(state).getDataBuilder().clearResponseRuns().clearSlices();
+    DerivationTask.getStageBuilder(state)
+        .getDataBuilder()
+        .clearValueRuns()
+        .clearResponseRuns()
+        .clearSlices();
     return TaskBounds.assignTasks(
         planner.task.getContext(), state, planner.getGraph().getPartitionCount(), _ -> 1);
   }
