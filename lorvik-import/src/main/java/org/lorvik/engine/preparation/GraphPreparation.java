@@ -23,7 +23,6 @@ import org.lorvik.engine.preparation.derived.Derivation;
 import org.lorvik.engine.preparation.derived.GraphReadStage;
 import org.lorvik.engine.preparation.generate.GenerateStage;
 import org.lorvik.engine.preparation.layout.ExportStage;
-import org.lorvik.engine.preparation.layout.HubStage;
 import org.lorvik.engine.preparation.layout.RowStage;
 import org.lorvik.engine.preparation.layout.TransposeStage;
 import org.lorvik.engine.preparation.merge.MergeStage;
@@ -57,7 +56,7 @@ import org.lorvik.storage.Durability;
 /** Generates, imports and lays out graphs. Stateless. docs/stored-graphs.md lists the stages. */
 public final class GraphPreparation implements StageRunner {
   /** The version of the states and temporary files. Lorvik 0.1.0 wrote version 0. */
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   private static final int MAX_INLINE_STATE_BYTES = 32 << 10;
 
@@ -177,9 +176,11 @@ public final class GraphPreparation implements StageRunner {
     boolean hasNewRuns =
         state.getPhase() != PreparationPhase.MERGE_RUNS
             && (results.getEdgeRunsCount() > 0 || (hasChunks && results.getIdRunsCount() > 0));
-    // Only the positions of ids reach a clustering step through a shuffle.
+    // Only the positions of ids reach a clustering step through a shuffle. A stage that is repeated
+    // with its hubs reads no new run.
     return hasNewRuns
             && next instanceof NextStep.RunStage(var readerState)
+            && readerState.getHubPartitionsCount() == state.getHubPartitionsCount()
             && (readerState.getPhase() != PreparationPhase.CLUSTER_VERTICES
                 || state.getPhase() == PreparationPhase.COLLECT_VERTICES)
         ? new NextStep.RunStage(MergeStage.insertMerge(planner, readerState))
@@ -199,6 +200,7 @@ public final class GraphPreparation implements StageRunner {
             .setTaskCount(state.getTaskBoundsCount() - 1)
             .setReadsTemporaryFiles(state.getRunDirectoriesCount() > 0)
             .addAllAffinityKeys(listAffinityKeys(state))
+            .setFollowsPlacement(followsPlacement(state))
             .addAllInputHosts(InputHosts.listHosts(createPlanner(context, state)));
     if (state.getSerializedSize() > MAX_INLINE_STATE_BYTES) {
       // A restart needs the state after the temporary directory is deleted.
@@ -209,6 +211,15 @@ public final class GraphPreparation implements StageRunner {
       state = PreparationState.newBuilder().setStateLocation(location).build();
     }
     return StagePlan.newBuilder().setStage(stage.setState(state.toByteString())).build();
+  }
+
+  /** Returns whether the tasks are the first ones of their partitions, and read no local file. */
+  private static boolean followsPlacement(PreparationState state) {
+    return switch (state.getPhase()) {
+      case BUILD_CHUNKS, TRANSPOSE_EDGES, BUILD_EXPORTS -> true;
+      case WRITE_ADJACENCY -> state.getInputChunksCount() == 0;
+      default -> false;
+    };
   }
 
   /** Sends a task to the worker that wrote its chunks, or the first replica of its partitions. */
@@ -226,7 +237,6 @@ public final class GraphPreparation implements StageRunner {
               BUILD_STRING_CHUNKS,
               WRITE_ADJACENCY,
               TRANSPOSE_EDGES,
-              FIND_HUBS,
               BUILD_EXPORTS,
               BUILD_ROWS ->
               tasks;
@@ -266,7 +276,6 @@ public final class GraphPreparation implements StageRunner {
       case NUMBER_EDGES -> new NumberingStage();
       case WRITE_ADJACENCY -> new AdjacencyStage();
       case TRANSPOSE_EDGES -> new TransposeStage();
-      case FIND_HUBS -> new HubStage();
       case BUILD_EXPORTS -> new ExportStage();
       case BUILD_ROWS -> new RowStage();
       case DERIVE_GRAPH -> new Derivation.Stages();

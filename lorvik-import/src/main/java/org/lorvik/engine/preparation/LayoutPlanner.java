@@ -97,10 +97,7 @@ final class LayoutPlanner {
     for (LayoutKey requiredKey : requirements.getLayoutsList()) {
       LayoutKey key = graph.normalizeKey(requiredKey);
       if (!findManifest(graph.getStoredLayoutName(key))) {
-        return planStage(
-            key.getCounted() ? PreparationPhase.FIND_HUBS : PreparationPhase.BUILD_EXPORTS,
-            graph.getStoredLayoutName(key),
-            key);
+        return planStage(PreparationPhase.BUILD_EXPORTS, graph.getStoredLayoutName(key), key);
       }
     }
     PreparedGraph preparedGraph = PreparedGraphs.describeGraph(planner, descriptor.build());

@@ -3,6 +3,7 @@ package org.lorvik.engine.preparation.layout;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.preparation.task.SectionWriter;
 
@@ -35,6 +36,19 @@ final class EntryList implements AutoCloseable {
       growBuffer(Math.max(newCount, capacity + capacity / 2));
     }
     count = (int) newCount;
+  }
+
+  /** Appends (key - {@code firstKey}, value) for each record. */
+  void addRecords(RecordBatch batch, long firstKey) {
+    int start = count;
+    setCount((long) start + batch.count);
+    Columns columns = getColumns().skipEntries(start);
+    long[] keys = batch.keys;
+    long[] values = batch.values;
+    long[] weights = batch.weights;
+    for (int index = 0, end = batch.count; index < end; index++) {
+      columns.setEntry(index, (int) (keys[index] - firstKey), values[index], weights[index]);
+    }
   }
 
   /**

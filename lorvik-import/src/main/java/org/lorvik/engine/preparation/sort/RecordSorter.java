@@ -9,7 +9,7 @@ import org.lorvik.engine.proto.SortedRun;
  * Sorts any number of records in bounded memory, spilling sorted runs to storage. The records are
  * either scanned in order by the same task, or handed to the next stage as runs.
  */
-public final class RecordSorter implements RecordSink, BatchSink, RecordSource, AutoCloseable {
+public final class RecordSorter implements RecordSink, RunSorter, RecordSource {
   // A larger buffer costs page faults and cache misses, and only saves the readers some requests.
   // In remote storage the requests cost more.
   private static final long MIN_USEFUL_BYTES = 32 << 20;
@@ -112,7 +112,7 @@ public final class RecordSorter implements RecordSink, BatchSink, RecordSource, 
     }
   }
 
-  /** Writes the buffered records and returns every run. */
+  @Override
   public List<SortedRun> finishRuns() throws IOException {
     pending.flushRecords(this);
     spillRecords();
