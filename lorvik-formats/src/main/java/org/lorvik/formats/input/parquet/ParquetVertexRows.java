@@ -61,7 +61,7 @@ public final class ParquetVertexRows {
       }
       VertexColumns selected = VertexColumns.resolve(table, file, names);
       table.startRows(file, selected.hasTopic());
-      List<Integer> indexes = selectColumns(selected, file, names, stored);
+      List<Integer> indexes = selectColumns(table, selected, file, names, stored);
       List<ColumnSchema> projection =
           indexes.stream()
               .filter(index -> index < stored.size())
@@ -109,7 +109,11 @@ public final class ParquetVertexRows {
   }
 
   private static List<Integer> selectColumns(
-      VertexColumns indexes, InputFile file, List<String> names, List<ColumnSchema> stored) {
+      VertexTable table,
+      VertexColumns indexes,
+      InputFile file,
+      List<String> names,
+      List<ColumnSchema> stored) {
     List<Integer> columns = new ArrayList<>(List.of(indexes.id()));
     columns.addAll(indexes.values());
     if (indexes.hasTopic()) {
@@ -124,14 +128,14 @@ public final class ParquetVertexRows {
         throw file.createError(
             "several columns are named '" + column.fieldPath() + "'; rename them");
       }
-      boolean isValue = index > 0 && index <= indexes.values().size();
+      boolean isValue = index > 0 && index <= indexes.values().size() && !table.hasTextColumn();
       if (column.maxRepetitionLevel() > 0
           || !(isValue ? ParquetColumn.isNumber(column) : ParquetColumn.isId(column))) {
         throw file.createError(
             "column '%s' must hold one %s per row, but is %s%s"
                 .formatted(
                     column.fieldPath(),
-                    index == 0 ? "id" : isValue ? "number" : "name",
+                    isValue ? "number" : "id",
                     "a list of ".repeat(column.maxRepetitionLevel()),
                     column));
       }
@@ -147,7 +151,11 @@ public final class ParquetVertexRows {
     }
     for (int row = 0; row < rowCount; row++, rowNumber++) {
       for (int column = 0; column < values.size(); column++) {
-        valueBits[column] = table.checkValue(column, readValue(column, row));
+        if (table.hasTextColumn()) {
+          sink.setText(values.get(column).getStringId(row));
+        } else {
+          valueBits[column] = table.checkValue(column, readValue(column, row));
+        }
       }
       if (topics != null) {
         if (topics.isNull(row)) {

@@ -37,7 +37,9 @@ public final class FusedExports {
    * Omits the edge lists if the job reads only that layout.
    */
   public static void selectLayout(TaskContext context, PreparationState.Builder state) {
-    if (state.getPhase() != PreparationPhase.WRITE_ADJACENCY || state.hasGraph()) {
+    if (state.getPhase() != PreparationPhase.WRITE_ADJACENCY
+        || state.hasGraph()
+        || context.spec().getRun().getInput().getReverse()) {
       return;
     }
     GraphProperties properties = state.getManifest().getProperties();
