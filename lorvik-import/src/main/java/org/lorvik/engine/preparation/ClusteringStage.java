@@ -13,7 +13,6 @@ import org.lorvik.engine.preparation.task.NextStep;
 import org.lorvik.engine.preparation.task.PreparationStage;
 import org.lorvik.engine.preparation.task.PreparationTask;
 import org.lorvik.engine.preparation.task.TaskBounds;
-import org.lorvik.engine.proto.ClusteringResult;
 import org.lorvik.engine.proto.ClusteringState;
 import org.lorvik.engine.proto.ClusteringStep;
 import org.lorvik.engine.proto.InputSpec;
@@ -50,10 +49,16 @@ final class ClusteringStage implements PreparationStage {
       return resumeClustering(planner, next);
     }
     boolean hasNewBounds = results.getVertexSampleRunsCount() > 0 && countPartitions(next) > 0;
-    if (!hasNewBounds || !shouldCluster(planner, results, next)) {
+    if (!hasNewBounds || planner.getInput().getVertexOrder() == VertexOrder.VERTEX_ORDER_ID) {
       return next;
     }
-    return startClustering(planner, results, next.clearSmallIdLimit().clearBitmapRuns());
+    long edgeCount;
+    try (PartitionSampler sampler = new PartitionSampler(planner)) {
+      edgeCount = sampler.estimateEdgeCount(results);
+    }
+    return shouldCluster(planner, results, next, edgeCount)
+        ? startClustering(planner, results, next.clearSmallIdLimit().clearBitmapRuns(), edgeCount)
+        : next;
   }
 
   /** Sends a task to the worker that has its runs or chunks, or that last had its range. */
@@ -61,32 +66,22 @@ final class ClusteringStage implements PreparationStage {
     ClusteringState clustering = state.getClustering();
     return switch (clustering.getStep()) {
       case SAMPLE_NEIGHBORS, ROUTE_ROWS -> clustering.getWriterAffinityKeys(task);
-      case VOTE_FOR_PARTITIONS -> task;
       default -> FIRST_RANGE_KEY + task;
     };
   }
 
   @Override
   public PreparationResult runTask(PreparationTask task) throws IOException {
-    try (ClusteringFiles files = new ClusteringFiles(task)) {
-      ClusteringResult result =
-          Clustering.runTask(task, task.getState().getClustering(), task.getTaskIndex(), files);
-      return files.commitSections().setClustering(result).build();
-    }
+    return Clustering.runTask(task);
   }
 
   @Override
   public NextStep finishStage(PreparationTask planner, PreparationResult results)
       throws IOException {
     PreparationState previous = planner.getState();
-    PreparationState.Builder state = previous.toBuilder().clearFirstRangeIndexes();
+    PreparationState.Builder state = previous.toBuilder();
     Manifests.addColumns(state.getManifestBuilder(), results.getColumnsList());
-    ClusteringState clustering =
-        Clustering.finishStep(
-            planner,
-            previous.getClustering(),
-            previous.getTemporaryDirectory(),
-            results.getClustering());
+    ClusteringState clustering = Clustering.finishStep(planner, results.getClustering());
     state
         .setClustering(clustering)
         .clearRunDirectories()
@@ -96,25 +91,24 @@ final class ClusteringStage implements PreparationStage {
         .distinct()
         .forEach(state::addRunDirectories);
     ClusteringStep step = clustering.getStep();
-    if (step == ClusteringStep.VOTE_FOR_PARTITIONS) {
+    if (step == ClusteringStep.PLACE_VERTICES) {
       return planChunks(planner, state, results.getClustering().getIdRunsList());
     }
-    if (step.getNumber() < ClusteringStep.VOTE_FOR_PARTITIONS_VALUE) {
-      omitUnusedFields(planner, state);
-    } else {
-      state.clearIdRuns();
+    if (step.getNumber() > ClusteringStep.PLACE_VERTICES_VALUE) {
+      // These steps keep the tasks of the chunks.
+      return new NextStep.RunStage(
+          state
+              .clearIdRuns()
+              .setPhase(
+                  step == ClusteringStep.CLUSTERING_FINISHED
+                      ? PreparationPhase.WRITE_ADJACENCY
+                      : PreparationPhase.CLUSTER_VERTICES));
     }
-    state.clearTaskBounds();
-    if (step == ClusteringStep.CLUSTERING_FINISHED) {
-      state
-          .setPhase(PreparationPhase.WRITE_ADJACENCY)
-          .addAllTaskBounds(clustering.getChunkTaskBoundsList());
-    } else if (step == ClusteringStep.ROUTE_ROWS) {
-      state.addAllTaskBounds(clustering.getWriterBoundsList());
-    } else {
-      TaskBounds.assignRanges(state, clustering.getRangeCount(), 1);
-    }
-    return new NextStep.RunStage(state);
+    omitUnusedFields(planner, state);
+    return new NextStep.RunStage(
+        step == ClusteringStep.ROUTE_ROWS
+            ? state.clearTaskBounds().addAllTaskBounds(clustering.getWriterBoundsList())
+            : TaskBounds.assignRanges(state, clustering.getRangeCount(), 1));
   }
 
   private static NextStep planChunks(
@@ -131,19 +125,12 @@ final class ClusteringStage implements PreparationStage {
     return TaskBounds.assignTasks(planner.getContext(), state, countPartitions(state), _ -> 1);
   }
 
-  /** Returns the stage after one that the two parts enclose. */
+  /** Returns the first step after the chunks, given the stage that follows them in id order. */
   private static PreparationState.Builder resumeClustering(
       PreparationTask planner, PreparationState.Builder next) {
-    PreparationState previous = planner.getState();
-    ClusteringState.Builder clustering = previous.getClustering().toBuilder().clearRunSets();
-    if (previous.getPhase() == PreparationPhase.BUILD_CHUNKS) {
-      return next.setClustering(clustering);
-    }
-    clustering.addAllChunkTaskBounds(previous.getTaskBoundsList());
-    long vertexCount = next.getFirstRangeIndexesList().getLast();
     return next.setPhase(PreparationPhase.CLUSTER_VERTICES)
         .addAllChunkDirectories(next.getRunDirectoriesList())
-        .setClustering(Clustering.startNumbering(planner, clustering.build(), vertexCount));
+        .setClustering(planner.getState().getClustering().toBuilder().clearRunSets());
   }
 
   /** Every task reads the state, so its largest fields stay in a file while no step uses them. */
@@ -184,15 +171,14 @@ final class ClusteringStage implements PreparationStage {
   }
 
   private static boolean shouldCluster(
-      PreparationTask planner, PreparationResult results, PreparationState.Builder next)
+      PreparationTask planner,
+      PreparationResult results,
+      PreparationState.Builder next,
+      long edgeCount)
       throws IOException {
     InputSpec input = planner.getInput();
-    if (input.getVertexOrder() != VertexOrder.VERTEX_ORDER_AUTO) {
-      return input.getVertexOrder() == VertexOrder.VERTEX_ORDER_CLUSTERED;
-    }
-    long edgeCount;
-    try (PartitionSampler sampler = new PartitionSampler(planner)) {
-      edgeCount = sampler.estimateEdgeCount(results);
+    if (input.getVertexOrder() == VertexOrder.VERTEX_ORDER_CLUSTERED) {
+      return true;
     }
     long minEdgeCount = input.getMinClusteredEdgeCount();
     return countPartitions(next) > 1
@@ -206,17 +192,17 @@ final class ClusteringStage implements PreparationStage {
 
   /** Turns {@code state}, which has the edges by source, into the first step. */
   private static PreparationState.Builder startClustering(
-      PreparationTask planner, PreparationResult results, PreparationState.Builder state) {
+      PreparationTask planner,
+      PreparationResult results,
+      PreparationState.Builder state,
+      long edgeCount) {
     TaskContext context = planner.getContext();
     int taskCount = TaskBounds.chooseTaskCount(context, state.getEdgeCount());
     ClusteringState.Builder clustering =
-        Clustering.createState(
-            planner,
-            state.getEdgeCount(),
-            countPartitions(state),
-            Math.clamp(context.clusterThreadCount(), 1, taskCount),
-            new EdgeFilter(PreparationTask.getOptions(context)).dropsDuplicates)
-            .toBuilder();
+        ClusteringState.newBuilder()
+            .setEdgeCount(edgeCount)
+            .setPartitionCount(countPartitions(state))
+            .setMinTaskCount(Math.clamp(context.clusterThreadCount(), 1, taskCount));
     assignRuns(planner.getState(), results, taskCount, clustering);
     return state
         .setPhase(PreparationPhase.CLUSTER_VERTICES)

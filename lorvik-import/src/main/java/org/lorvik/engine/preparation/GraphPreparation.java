@@ -165,11 +165,11 @@ public final class GraphPreparation implements StageRunner {
     boolean hasNewRuns =
         state.getPhase() != PreparationPhase.MERGE_RUNS
             && (results.getEdgeRunsCount() > 0 || (hasChunks && results.getIdRunsCount() > 0));
-    // Only the positions of ids reach a clustering step through a shuffle.
+    // Only the ids of chunks reach a clustering step through a shuffle.
     return hasNewRuns
             && next instanceof NextStep.RunStage(var readerState)
             && (readerState.getPhase() != PreparationPhase.CLUSTER_VERTICES
-                || state.getPhase() == PreparationPhase.COLLECT_VERTICES)
+                || state.getPhase() == PreparationPhase.BUILD_CHUNKS)
         ? new NextStep.RunStage(MergeStage.insertMerge(planner, readerState))
         : next;
   }
@@ -185,7 +185,7 @@ public final class GraphPreparation implements StageRunner {
             .setTaskCount(state.getTaskBoundsCount() - 1)
             .setReadsTemporaryFiles(state.getRunDirectoriesCount() > 0)
             .addAllAffinityKeys(listAffinityKeys(state))
-.setFollowsPlacement(followsPlacement(state))
+            .setFollowsPlacement(followsPlacement(state))
             .addAllInputHosts(InputHosts.listHosts(createPlanner(context, state)));
     if (state.getSerializedSize() > MAX_INLINE_STATE_BYTES) {
       // A restart needs the state after the temporary directory is deleted.

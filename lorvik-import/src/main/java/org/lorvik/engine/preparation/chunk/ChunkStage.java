@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.lorvik.engine.preparation.ids.IdPositions;
 import org.lorvik.engine.preparation.order.Clustering;
+import org.lorvik.engine.preparation.order.PartitionVotes;
 import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSink;
@@ -25,21 +26,23 @@ public final class ChunkStage implements PreparationStage {
     PreparationResult.Builder result = PreparationResult.newBuilder();
     long[] firstIds = task.getFirstVertexIds();
     PreparationState state = task.getState();
-    boolean isWeighted = state.getManifest().getProperties().getWeighted();
     try (ShuffleReader edges =
             state.hasClustering()
-                ? Clustering.openRows(
-                    task, state.getClustering(), task.getFirstItem(), task.getEndItem())
+                ? Clustering.openRows(task)
                 : task.openRuns(state.getEdgeRunsList(), firstIds);
         ShuffleReader vertices = task.openRuns(task.getState().getIdRunsList(), firstIds);
-        IdChunkBuilder chunks = new IdChunkBuilder(task, result)) {
+        PartitionVotes votes =
+            state.hasClustering()
+                ? new PartitionVotes(task.getBufferManager(), state.getClustering())
+                : null;
+        IdChunkBuilder chunks = new IdChunkBuilder(task, result, votes)) {
+      BatchSink edgeSink = votes == null ? chunks : Clustering.createRowDecoder(task, chunks);
       task.forEachItem(
           partition -> {
-            if (state.hasClustering()) {
-              Clustering.scanEdges(edges, partition, isWeighted, chunks);
-            } else {
-              edges.readBatches(partition, chunks);
+            if (votes != null) {
+              votes.startPartition(partition);
             }
+            edges.readBatches(partition, edgeSink);
             vertices.readBatches(partition, chunks::addVertexBatch);
           });
       addStringIds(task, chunks);
@@ -54,7 +57,12 @@ public final class ChunkStage implements PreparationStage {
         planner.createNextState(PreparationPhase.COLLECT_VERTICES, List.of());
     state.addAllIdRuns(results.getIdRunsList()).addAllInputChunks(results.getInputChunksList());
     for (int chunk = 0; chunk < state.getInputChunksCount(); chunk++) {
-      state.getIdRunsBuilder(chunk).setValueBase(IdPositions.getFirstOrigin(chunk));
+      state
+          .getIdRunsBuilder(chunk)
+          .setValueBase(
+              planner.getState().hasClustering()
+                  ? PartitionVotes.getValueBase(chunk)
+                  : IdPositions.getFirstOrigin(chunk));
     }
     return new NextStep.RunStage(state);
   }

@@ -2,6 +2,8 @@ package org.lorvik.engine.preparation.chunk;
 
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.preparation.order.PartitionVotes;
 import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordBuffer;
@@ -29,6 +31,9 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
   private final PreparationResult.Builder result;
   private final ChunkWriter chunks;
 
+  /** In a clustered graph, these replace the ranks in a chunk's run of ids. */
+  private final @Nullable PartitionVotes votes;
+
   /** Records (id, number). */
   private final RecordBuffer ids;
 
@@ -42,8 +47,10 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
   /** Keeps the compiler from removing the loads that prefetch the slots. */
   long prefetchedBits;
 
-  IdChunkBuilder(PreparationTask task, PreparationResult.Builder result) {
+  IdChunkBuilder(
+      PreparationTask task, PreparationResult.Builder result, @Nullable PartitionVotes votes) {
     this.task = task;
+    this.votes = votes;
     this.result = result;
     chunks = new ChunkWriter(task, result);
 
@@ -58,16 +65,22 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
         new RecordBuffer(
             task.getBufferManager(),
             false,
-            Math.clamp(task.getMemoryBytes(11), MIN_SORT_BYTES, usefulBytes));
+            Math.clamp(task.getMemoryBytes(votes == null ? 11 : 7), MIN_SORT_BYTES, usefulBytes));
   }
 
   /** Adds records (source id, target id). */
   @Override
   public void addBatch(RecordBatch batch) throws IOException {
     finishChunkIfFull(2 * batch.count);
+    if (votes != null) {
+      votes.prepareVotes(batch);
+    }
     convertIdsToNumbers(groupSources, groupKeys(batch.keys, batch.count));
     expandGroups(batch.keys, batch.count);
     convertIdsToNumbers(batch.values, batch.count);
+    if (votes != null) {
+      votes.castVotes(batch, ids.getCount());
+    }
     chunks.addBatch(batch);
   }
 
@@ -84,7 +97,11 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
     }
     ids.sortRecords(false);
     try (RunWriter distinctIds = new RunWriter(task, chunks.getRunMemoryBytes(ids.getCount()))) {
-      chunks.finishChunk(ids.getCount(), sink -> rankIds(distinctIds, sink));
+      BatchSink rankedIds = votes == null ? distinctIds : _ -> {};
+      chunks.finishChunk(ids.getCount(), sink -> rankIds(rankedIds, sink));
+      if (votes != null) {
+        votes.scanVotes(ids, distinctIds);
+      }
       result.addIdRuns(distinctIds.commitRun());
     }
     ids.clearRecords();
@@ -104,7 +121,7 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
   }
 
   /** Writes records (id, rank) to {@code distinctIds}, and (rank, number) to {@code numberSink}. */
-  private void rankIds(RunWriter distinctIds, BatchSink numberSink) throws IOException {
+  private void rankIds(BatchSink distinctIds, BatchSink numberSink) throws IOException {
     RecordBatch batch = new RecordBatch();
     long previousId = ~ids.getKey(0);
     long idCount = 0;

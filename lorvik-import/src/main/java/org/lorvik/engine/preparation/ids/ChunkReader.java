@@ -20,7 +20,7 @@ public final class ChunkReader {
   private final int chunkIndex;
   private final InputChunk chunk;
 
-  public ChunkReader(SortContext task, PreparationState state, int chunkIndex) {
+  private ChunkReader(SortContext task, PreparationState state, int chunkIndex) {
     this.task = task;
     this.state = state;
     this.chunkIndex = chunkIndex;
@@ -32,7 +32,7 @@ public final class ChunkReader {
    *
    * @param positions reads the state's id runs, with the bounds {@link IdPositions#getFirstKeys}
    */
-  public NativeBuffer readIndexes(ShuffleReader positions) throws IOException {
+  private NativeBuffer readIndexes(ShuffleReader positions) throws IOException {
     long[] firstRangeIndexes =
         state.getFirstRangeIndexesList().stream().mapToLong(Long::longValue).toArray();
     NativeBuffer indexes =
@@ -52,7 +52,7 @@ public final class ChunkReader {
   }
 
   /** Scans the edges, with each endpoint replaced by its int64 in {@code valuesByRank}. */
-  public void scanEdges(NativeBuffer valuesByRank, BatchSink sink) throws IOException {
+  private void scanEdges(NativeBuffer valuesByRank, BatchSink sink) throws IOException {
     try (NativeBuffer valuesByNumber =
         task.getBufferManager().allocateBuffer((long) chunk.getNumberCount() * Long.BYTES)) {
       long address = valuesByNumber.getAddress();
@@ -85,8 +85,7 @@ public final class ChunkReader {
         ChunkReader reader = new ChunkReader(task, state, index);
         try (NativeBuffer indexes =
             state.hasClustering()
-                ? Clustering.readIndexes(
-                    task, state.getClustering(), index, reader.chunk.getIdCount())
+                ? Clustering.readIndexes(task, index)
                 : reader.readIndexes(positions)) {
           reader.scanEdges(indexes, sink);
         }

@@ -1,63 +1,76 @@
 package org.lorvik.engine.preparation.order;
 
 import java.io.IOException;
+import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
+import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.proto.RunKind;
+import org.lorvik.engine.proto.SortedRun;
 
 /**
- * The steps that merge clusters, which they name by the keys of their labels. A cluster's
- * <i>parent</i> is the cluster to which it has the most sampled edges. It merges into its
- * <i>root</i>: the ancestor that it reaches within four hops, or the smaller of two clusters that
- * are each other's parents.
+ * The steps that merge clusters, which they name by their keys. A cluster's <i>parent</i> is the
+ * cluster to which it has the most links. It merges into its <i>root</i>: the ancestor that it
+ * reaches within three hops, or the smaller of two clusters that are each other's parents. The
+ * root's key is its next label.
  *
  * <p>A <i>path</i> has a code for each cluster on the way, the one nearest to the root in the top
  * bits. Each code starts with a 1. Sorting by path therefore keeps every subtree together.
  */
 final class ClusterMerging {
   /** The number of hops after the first. */
-  static final int FOLLOW_COUNT = 3;
+  static final int FOLLOW_COUNT = 2;
 
-  private static final int CODE_BITS = 15;
-  private static final int ROOT_CODE_BITS = 32;
+  private static final int CODE_BITS = 12;
+  private static final int PATH_BITS = (FOLLOW_COUNT + 1) * CODE_BITS;
+  private static final long PATH_MASK = (1L << PATH_BITS) - 1;
 
   /** The flag of a path that has reached its root. */
-  private static final long COMPLETE = 1;
+  private static final long COMPLETE = 1L << PATH_BITS;
 
   private ClusterMerging() {}
 
   /** Chooses the parents, and sends each a record (parent, cluster, path). */
   static void chooseParents(ClusteringTask task) throws IOException {
-    RecordBatch stored = new RecordBatch();
-    task.writeRun(
+    RecordBatch parents = new RecordBatch();
+    long[] mergedLinkCount = {0};
+    int[] clusterCount = {0};
+    task.writeOwnRun(
         RunKind.PARENTS,
         sink -> {
           task.shuffleRecords(
               RunKind.SHUFFLE,
-              sorter ->
-                  ParentSelection.chooseParents(
+              hops ->
+                  LinkCounting.respondToRequests(
                       task,
-                      (cluster, parent, _) -> {
-                        stored.addRecord(task.getFirstRank(), cluster, parent, sink);
-                        sorter.addRecord(parent, cluster, extendPath(0, cluster));
+                      RunKind.REQUESTED_KEYS,
+                      (cluster, neighborLabel, linkCount) -> {
+                        if (linkCount > 0) {
+                          long parent = VertexKeys.getKey(neighborLabel);
+                          parents.addRecord(cluster, parent, RecordSink.UNIT_WEIGHT, sink);
+                          hops.addRecord(parent, cluster, extendPath(0, cluster));
+                          mergedLinkCount[0] += linkCount;
+                          clusterCount[0]++;
+                        }
+                        return cluster;
                       }));
-          stored.flushRecords(sink);
+          parents.flushRecords(sink);
         });
+    task.getResult().addLinkCounts(mergedLinkCount[0]).addClusterCounts(clusterCount[0]);
   }
 
   /** Forwards records (ancestor, cluster, path). The last hop writes (cluster, root, path). */
   static void followParents(ClusteringTask task) throws IOException {
     boolean isLastHop = task.getState().getIteration() == FOLLOW_COUNT - 1;
     try (KeyMap parents = createClusterMap(task)) {
-      task.readRecords(
-          RunKind.PARENTS,
-          task.getFirstRank(),
-          1,
-          batch -> putValues(batch.values, batch.weights, batch.count, parents));
+      parents.reserveEntries(task.getState().getClusterCounts(task.getIndex()));
+      task.readOwnRecords(RunKind.PARENTS, batch -> putValues(batch, batch.values, parents));
       task.shuffleRecords(
           RunKind.SHUFFLE,
           sorter ->
-              task.readKeyRecords(
+              readHops(
+                  task,
                   batch -> {
+                    parents.prefetchKeys(batch.keys, batch.count);
                     for (int index = 0; index < batch.count; index++) {
                       long parent = parents.getOrDefault(batch.keys[index], batch.keys[index]);
                       followParent(batch, index, parent, isLastHop);
@@ -70,67 +83,49 @@ final class ClusterMerging {
     }
   }
 
-  /** Responds to the requests for labels with their roots and paths. */
+  /** Responds to the requests with records (requester, root, path). */
   static void sendRoots(ClusteringTask task) throws IOException {
+    int clusterCount = task.getState().getClusterCounts(task.getIndex());
     try (KeyMap roots = createClusterMap(task);
         KeyMap paths = createClusterMap(task)) {
-      task.readKeyRecords(
+      roots.reserveEntries(clusterCount);
+      paths.reserveEntries(clusterCount);
+      readHops(
+          task,
           batch -> {
-            putValues(batch.keys, batch.values, batch.count, roots);
-            putValues(batch.keys, batch.weights, batch.count, paths);
+            putValues(batch, batch.values, roots);
+            putValues(batch, batch.weights, paths);
           });
-      task.writeRun(
-          RunKind.RESPONSES,
-          sink ->
-              KeyLookup.scanRequests(
-                  task,
-                  RunKind.LABEL_REQUESTS,
-                  batch -> {
-                    for (int index = 0; index < batch.count; index++) {
-                      long cluster = batch.values[index];
-                      batch.values[index] = roots.getOrDefault(cluster, cluster);
-                      batch.weights[index] = paths.getOrDefault(cluster, 0) & ~COMPLETE;
-                    }
-                    sink.addBatch(batch);
-                  }));
+      for (SortedRun run : task.listOwnRuns(RunKind.REQUESTED_KEYS)) {
+        task.writeRun(
+            RunKind.RESPONSES,
+            sink ->
+                task.scanRun(
+                    run,
+                    batch -> {
+                      roots.prefetchKeys(batch.values, batch.count);
+                      paths.prefetchKeys(batch.values, batch.count);
+                      for (int index = 0; index < batch.count; index++) {
+                        long cluster = batch.values[index];
+                        batch.values[index] = roots.getOrDefault(cluster, cluster);
+                        batch.weights[index] = paths.getOrDefault(cluster, 0) & PATH_MASK;
+                      }
+                      sink.addBatch(batch);
+                    }));
+      }
     }
   }
 
-  /** Labels each vertex with its root. The last merge completes and samples the sort keys. */
-  static void mergeClusters(ClusteringTask task) throws IOException {
-    try (LongArray labels = task.readArray(RunKind.LABEL_SLOTS);
-        SortKeys keys = new SortKeys(task)) {
-      replaceSlots(task, labels, keys);
-      if (task.getState().getIsLastMerge()) {
-        for (int vertex = 0; vertex < labels.getLength(); vertex++) {
-          long code = SortKeys.getCode(labels.getValue(vertex), ROOT_CODE_BITS);
-          keys.prependBits(vertex, code, ROOT_CODE_BITS);
-        }
-        RowRouting.sampleKeys(task, keys);
-      } else {
-        LabelPropagation.sendLabels(task, labels);
-      }
-      keys.writeKeys(task);
-    }
+  /** A 0 terminates the path, and sorts a cluster's own sources before its descendants. */
+  static long prependPath(long sortKey, long path) {
+    int codeCount =
+        (PATH_BITS + CODE_BITS - 1 - Long.numberOfTrailingZeros(path | COMPLETE)) / CODE_BITS;
+    int bitCount = codeCount * CODE_BITS + 1;
+    return SortKeys.prependBits(sortKey, path << 1 >>> (PATH_BITS + 1 - bitCount), bitCount);
   }
 
-  /** Replaces each slot by the root that was received for it, and prepends the path to the key. */
-  private static void replaceSlots(ClusteringTask task, LongArray slots, SortKeys keys)
-      throws IOException {
-    int slotCount = task.getState().getLabelSlotCounts(task.getIndex());
-    try (LongArray roots = new LongArray(task.getBufferManager(), slotCount);
-        LongArray paths = new LongArray(task.getBufferManager(), slotCount)) {
-      KeyLookup.readResponses(task, roots, paths);
-      for (int vertex = 0; vertex < slots.getLength(); vertex++) {
-        int slot = (int) slots.getValue(vertex);
-        long path = paths.getValue(slot);
-        int codeCount = Math.ceilDiv(Long.SIZE - Long.numberOfTrailingZeros(path), CODE_BITS);
-        // A 0 terminates the path, and sorts a cluster's own vertices before its descendants.
-        int bitCount = codeCount * CODE_BITS + 1;
-        keys.prependBits(vertex, path >>> (Long.SIZE - bitCount), bitCount);
-        slots.setValue(vertex, roots.getValue(slot));
-      }
-    }
+  private static void readHops(ClusteringTask task, BatchSink sink) throws IOException {
+    task.readRecords(RunKind.SHUFFLE, task.getFirstKey(), task.getEndKey(), sink);
   }
 
   private static void followParent(RecordBatch batch, int index, long parent, boolean isLastHop) {
@@ -140,27 +135,30 @@ final class ClusterMerging {
       return;
     }
     // A collision of two codes only ends a path early.
-    boolean isCycle = (extendPath(0, parent) ^ path) >>> (Long.SIZE - CODE_BITS) == 0;
+    boolean isCycle = (extendPath(0, parent) ^ path) >>> (PATH_BITS - CODE_BITS) == 0;
     if (ancestor < parent && (isCycle || isLastHop)) {
       batch.weights[index] = path | COMPLETE;
     } else {
       batch.keys[index] = parent;
-      batch.weights[index] = isCycle ? path << CODE_BITS | COMPLETE : extendPath(path, ancestor);
+      batch.weights[index] =
+          isCycle ? (path << CODE_BITS & PATH_MASK) | COMPLETE : extendPath(path, ancestor);
     }
   }
 
   private static long extendPath(long path, long cluster) {
-    long code = SortKeys.getCode(cluster, CODE_BITS) << (Long.SIZE - CODE_BITS);
-    return Long.MIN_VALUE | code | path >>> CODE_BITS;
+    long code = 1L << (CODE_BITS - 1) | SortKeys.getCode(cluster, CODE_BITS - 1);
+    return code << (PATH_BITS - CODE_BITS) | path >>> CODE_BITS;
   }
 
   private static KeyMap createClusterMap(ClusteringTask task) {
-    return task.createKeyMap(task.getState().getClusterCounts(task.getIndex()));
+    long keyScale = Long.divideUnsigned(-1, task.getEndKey() - task.getFirstKey());
+    return new KeyMap(task.getBufferManager(), task.getFirstKey(), keyScale);
   }
 
-  private static void putValues(long[] keys, long[] values, int count, KeyMap map) {
-    for (int index = 0; index < count; index++) {
-      map.putIfAbsent(keys[index], values[index]);
+  private static void putValues(RecordBatch batch, long[] column, KeyMap map) {
+    map.prefetchKeys(batch.keys, batch.count);
+    for (int index = 0; index < batch.count; index++) {
+      map.putIfAbsent(batch.keys[index], column[index]);
     }
   }
 }

@@ -6,110 +6,62 @@ import java.util.stream.LongStream;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.RecordSource;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.preparation.sort.SortContext;
+import org.lorvik.engine.preparation.task.PreparationTask;
 import org.lorvik.engine.proto.ClusteringResult;
 import org.lorvik.engine.proto.ClusteringState;
 import org.lorvik.engine.proto.ClusteringStep;
+import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.RunKind;
 import org.lorvik.engine.proto.SortedRun;
 
 /**
  * Runs and sequences the steps that compute a clustered order, each of which is a stage. The first
- * part clusters the sources and routes their rows. The import then divides those into chunks and
- * sorts the ids, and the second part numbers the vertices. The result does not depend on the
- * division into tasks. See journal/clustering-by-rows.md.
+ * part clusters the sources and routes their rows. The import then divides those into chunks, and
+ * the second part numbers the vertices. The result does not depend on the division into tasks. See
+ * journal/clustering-by-samples.md.
  */
 public final class Clustering {
-  static final int MIN_BUCKET_BITS = 6;
-  private static final int MAX_BUCKET_BITS = 14;
+  /** Enough for the links of a graph without clusters. */
+  private static final long TASK_BYTES_PER_SOURCE = 256;
 
-  /** The keys of a bucket with this many edges fit in a core's cache. */
-  private static final int MAX_BUCKET_EDGE_COUNT = 1 << 18;
-
-  private static final int BUCKET_BYTES_PER_EDGE = 32;
-
-  // A task's arrays take two thirds of these. The rest is for runs.
-  private static final long TASK_BYTES_PER_SOURCE = 72;
-  private static final long TASK_BYTES_PER_SAMPLED_EDGE = 24;
-
-  private static final long TASK_BYTES_PER_VERTEX = 48;
+  private static final int MAX_SOURCES_PER_TASK = 1 << 23;
   private static final int MAX_TASK_COUNT = 8192;
-  private static final int MAX_MERGE_COUNT = 4;
+  private static final int MAX_MERGE_COUNT = 5;
 
-  /** Another merge follows one that made more than one in this many edges internal. */
-  private static final int EDGES_PER_MERGED_EDGE = 20;
+  /** Another merge follows one whose links to parents exceed one in this many edges. */
+  private static final int EDGES_PER_MERGED_LINK = 20;
 
   private Clustering() {}
 
-  /** Returns the first state. Its steps have at least {@code minTaskCount} tasks. */
-  public static ClusteringState createState(
-      SortContext planner,
-      long edgeCount,
-      int partitionCount,
-      int minTaskCount,
-      boolean dropsDuplicates) {
-    long bucketEdgeCount =
-        Math.clamp(planner.getMemoryBytes(1) / BUCKET_BYTES_PER_EDGE, 1, MAX_BUCKET_EDGE_COUNT);
-    long bucketCount = Math.max(edgeCount / bucketEdgeCount, 8L * minTaskCount);
-    return ClusteringState.newBuilder()
-        .setEdgeCount(edgeCount)
-        .setPartitionCount(partitionCount)
-        .setMinTaskCount(minTaskCount)
-        .setDropsDuplicates(dropsDuplicates)
-        .setBucketBits(
-            Math.clamp(
-                Long.SIZE - Long.numberOfLeadingZeros(bucketCount),
-                MIN_BUCKET_BITS,
-                MAX_BUCKET_BITS))
-        .setRangeSize(ClusteringTask.MAX_SOURCE_COUNT)
-        .build();
-  }
-
-  /** Returns the state of the second part, once the graph's vertices are counted. */
-  public static ClusteringState startNumbering(
-      SortContext planner, ClusteringState state, long vertexCount) {
-    int rangeSize =
-        Math.toIntExact(
-            Math.ceilDiv(
-                vertexCount, chooseTaskCount(planner, state, vertexCount, TASK_BYTES_PER_VERTEX)));
-    return state.toBuilder()
-        .clearRunSets()
-        .setVertexCount(vertexCount)
-        .setRangeSize(rangeSize)
-        .setRangeCount((int) Math.ceilDiv(vertexCount, rangeSize))
-        .build();
-  }
-
-  public static ClusteringResult runTask(
-      SortContext context, ClusteringState state, int taskIndex, ImportTask input)
-      throws IOException {
-    ClusteringTask task = new ClusteringTask(context, state, taskIndex);
-    switch (state.getStep()) {
-      case SAMPLE_NEIGHBORS -> NeighborSampling.sampleNeighbors(task, input);
+  public static PreparationResult runTask(PreparationTask context) throws IOException {
+    ClusteringTask task = new ClusteringTask(context);
+    switch (task.getState().getStep()) {
+      case SAMPLE_NEIGHBORS -> NeighborSampling.sampleNeighbors(task);
       case COLLECT_SOURCES -> SourceCollection.collectSources(task);
-      case PROPAGATE_LABELS -> LabelPropagation.propagateLabels(task);
-      case LINK_CLUSTERS -> LabelPropagation.linkClusters(task);
+      case PROPAGATE_LABELS -> LinkCounting.propagateLabels(task);
+      case LINK_CLUSTERS -> SourceLabels.linkClusters(task);
       case CHOOSE_PARENTS -> ClusterMerging.chooseParents(task);
       case FOLLOW_PARENTS -> ClusterMerging.followParents(task);
       case SEND_ROOTS -> ClusterMerging.sendRoots(task);
-      case MERGE_CLUSTERS -> ClusterMerging.mergeClusters(task);
-      case ASSIGN_SOURCES -> RowRouting.assignSources(task);
-      case ROUTE_ROWS -> RowRouting.routeRows(task, input);
-      case VOTE_FOR_PARTITIONS -> PartitionVotes.writeVotes(task, input);
-      case PLACE_VERTICES -> VertexPlacement.placeVertices(task, input);
-      case WRITE_PARTITION_IDS -> VertexPlacement.writePartitionIds(task, input);
-      case WRITE_INDEXES -> VertexPlacement.writeIndexes(task, input);
+      case ORDER_SOURCES -> SourceLabels.orderSources(task);
+      case ROUTE_ROWS -> RowRouting.routeRows(task);
+      case PLACE_VERTICES -> VertexPlacement.placeVertices(task);
+      case WRITE_PARTITION_IDS -> VertexIndexes.writePartitionIds(task);
+      case WRITE_INDEXES -> VertexIndexes.writeIndexes(task);
       case CLUSTERING_FINISHED, UNRECOGNIZED ->
-          throw new JobFailedException("unknown clustering step " + state.getStepValue());
+          throw new JobFailedException("unknown clustering step " + task.getState().getStepValue());
     }
-    return task.getResult().build();
+    return task.buildResult();
   }
 
-  /** Returns the state after a step whose tasks wrote their runs to {@code directory}. */
-  public static ClusteringState finishStep(
-      SortContext planner, ClusteringState state, String directory, ClusteringResult results)
+  /** Returns the state after the planner's step. */
+  public static ClusteringState finishStep(PreparationTask planner, ClusteringResult results)
       throws IOException {
+    ClusteringState state = planner.getState().getClustering();
     ClusteringStep step = chooseNextStep(state);
     ClusteringState.Builder next =
         state.toBuilder()
@@ -119,52 +71,49 @@ public final class Clustering {
             .clearRunSets();
     for (RunKind kind : RunKind.values()) {
       List<SortedRun> runs = ClusteringTask.listRuns(results.getRunSetsList(), kind);
-      if (kind == RunKind.SHUFFLE && step == ClusteringStep.ASSIGN_SOURCES) {
-        RowRouting.chooseBounds(planner, runs, next);
-      } else if (kind == RunKind.SHUFFLE && state.getStep() == ClusteringStep.ROUTE_ROWS) {
-        next.addAllPartitionEdgeCounts(
-            RowRouting.countEdges(planner, runs, state.getPartitionCount()));
+      if (kind == RunKind.SHUFFLE
+          && (step == ClusteringStep.COLLECT_SOURCES || step == ClusteringStep.ROUTE_ROWS)) {
+        chooseBounds(planner, runs, next);
       } else if (!runs.isEmpty()) {
-        next.addRunSetsBuilder().setKind(kind).setDirectory(directory).addAllRuns(runs);
+        next.addRunSetsBuilder()
+            .setKind(kind)
+            .setDirectory(planner.getState().getTemporaryDirectory())
+            .addAllRuns(runs);
       } else if (isRetained(kind, step)) {
         state.getRunSetsList().stream()
             .filter(set -> set.getKind() == kind)
             .forEach(next::addRunSets);
       }
     }
-    addCounts(planner, state, results, next);
+    addCounts(state, results, next);
     return next.build();
   }
 
-  /** Opens the routed rows of the partitions from {@code first} up to {@code end}. */
-  public static ShuffleReader openRows(
-      SortContext context, ClusteringState state, int first, int end) throws IOException {
-    long[] partitions = LongStream.rangeClosed(0, end).toArray();
-    return new ClusteringTask(context, state, 0)
-        .openRuns(RunKind.ROUTED_ROWS, partitions, first, end);
+  /** Opens the routed rows of the task's partitions. */
+  public static ShuffleReader openRows(PreparationTask task) throws IOException {
+    return task.openRuns(
+        new ClusteringTask(task).listRuns(RunKind.ROUTED_ROWS),
+        LongStream.rangeClosed(0, task.getEndItem()).toArray());
   }
 
-  /**
-   * Scans the records (source id, target id, weight) of the next partition of {@link #openRows}.
-   */
-  public static void scanEdges(
-      ShuffleReader rows, int partition, boolean isWeighted, BatchSink sink) throws IOException {
-    RowRouting.scanEdges(rows, partition, isWeighted, sink);
+  /** Returns a sink for routed rows that passes on records (source id, target id, weight). */
+  public static BatchSink createRowDecoder(PreparationTask task, BatchSink sink) {
+    return RowShuffle.createDecoder(RowRouting.isWeighted(task), sink);
   }
 
   /** Returns the int64 vertex index of each of a chunk's ascending ids, after the last step. */
-  public static NativeBuffer readIndexes(
-      SortContext context, ClusteringState state, int chunk, int idCount) throws IOException {
-    LongArray indexes = new LongArray(context.getBufferManager(), idCount);
+  public static NativeBuffer readIndexes(PreparationTask task, int chunk) throws IOException {
+    int idCount = task.getState().getInputChunks(chunk).getIdCount();
+    LongArray indexes = new LongArray(task.getBufferManager(), idCount);
     try {
       int[] position = {0};
-      new ClusteringTask(context, state, chunk)
+      new ClusteringTask(task)
           .readRecords(
               RunKind.RESPONSES,
               chunk,
-              1,
+              chunk + 1L,
               batch -> {
-                indexes.setValues(position[0], batch.values, batch.count);
+                indexes.setValues(position[0], batch.values, 0, batch.count);
                 position[0] += batch.count;
               });
       if (position[0] != idCount) {
@@ -178,91 +127,96 @@ public final class Clustering {
     }
   }
 
-  private static void addCounts(
-      SortContext planner,
-      ClusteringState state,
-      ClusteringResult results,
-      ClusteringState.Builder next) {
-    switch (state.getStep()) {
-      case SAMPLE_NEIGHBORS -> {
-        long sourceCount = NeighborSampling.estimateSourceCount(state, results);
-        long sampleSize =
-            Math.min(
-                NeighborSampling.SAMPLE_SIZE,
-                Math.ceilDiv(sumCounts(results.getSampleCountsList()), sourceCount));
-        int taskCount =
-            chooseTaskCount(
-                planner,
-                state,
-                sourceCount,
-                TASK_BYTES_PER_SOURCE + sampleSize * TASK_BYTES_PER_SAMPLED_EDGE);
-        next.setVertexCount(sourceCount)
-            .setMeanSampleSize((int) sampleSize)
-            .setRangeCount(Math.min(taskCount, 1 << state.getBucketBits()));
+  /** Chooses the next step's ranges of sources, or its partitions, from {@code sampleRuns}. */
+  private static void chooseBounds(
+      SortContext planner, List<SortedRun> sampleRuns, ClusteringState.Builder next)
+      throws IOException {
+    try (RecordSorter samples = new RecordSorter(planner, 12)) {
+      try (ShuffleReader reader = new ShuffleReader(planner, sampleRuns)) {
+        reader.readBatches(0, samples);
       }
-      case COLLECT_SOURCES ->
-          next.addAllSourceCounts(results.getSourceCountsList())
-              .addAllNeighborSlotCounts(results.getSlotCountsList())
-              .setVertexCount(sumCounts(results.getSourceCountsList()))
-              .setEdgeCount(sumCounts(results.getDegreeSumsList()));
-      case LINK_CLUSTERS ->
-          next.clearLabelSlotCounts().addAllLabelSlotCounts(results.getSlotCountsList());
+      if (next.getStep() == ClusteringStep.ROUTE_ROWS) {
+        PartitionBounds.chooseBounds(samples, next);
+      } else {
+        chooseSourceRanges(planner, samples.omitDuplicates(), next);
+      }
+    }
+  }
+
+  /** Divides the sources among whole waves of tasks, so that they fit in the tasks' memory. */
+  private static void chooseSourceRanges(
+      SortContext planner, RecordSource sampledIds, ClusteringState.Builder state)
+      throws IOException {
+    LongStream.Builder builder = LongStream.builder();
+    sampledIds.scanRecords((id, _, _) -> builder.add(id));
+    long[] ids = builder.build().toArray();
+    long limit = NeighborSampling.getSourceLimit(state.build());
+    long sourceCount = (long) (ids.length * VertexKeys.getSampleWeight(limit));
+    long maxSourceCount =
+        Math.clamp(planner.getMemoryBytes(16) / TASK_BYTES_PER_SOURCE, 1, MAX_SOURCES_PER_TASK);
+    long waveCount = Math.ceilDiv(sourceCount, maxSourceCount * state.getMinTaskCount());
+    int rangeCount =
+        Math.clamp(
+            waveCount * state.getMinTaskCount(), 1, Math.clamp(ids.length, 1, MAX_TASK_COUNT));
+    state.setSourceCount(sourceCount).setRangeCount(rangeCount).addFirstSourceIds(Long.MIN_VALUE);
+    for (long range = 1; range < rangeCount; range++) {
+      state.addFirstSourceIds(ids[(int) (range * ids.length / rangeCount)]);
+    }
+  }
+
+  private static void addCounts(
+      ClusteringState state, ClusteringResult results, ClusteringState.Builder next) {
+    switch (state.getStep()) {
+      case COLLECT_SOURCES, LINK_CLUSTERS ->
+          next.clearFirstSourceIds()
+              .addAllSourceCounts(results.getSourceCountsList())
+              .clearSlotCounts()
+              .addAllSlotCounts(results.getSlotCountsList())
+              .clearEntryCounts()
+              .addAllEntryCounts(results.getEntryCountsList())
+              .setLinkCount(sumCounts(results.getLinkCountsList()));
       case CHOOSE_PARENTS ->
           next.clearClusterCounts()
               .addAllClusterCounts(results.getClusterCountsList())
               .setMergeCount(state.getMergeCount() + 1)
               .setIsLastMerge(
                   next.getMergeCount() == MAX_MERGE_COUNT
-                      || sumCounts(results.getParentEdgeCountsList()) * EDGES_PER_MERGED_EDGE
+                      || sumCounts(results.getLinkCountsList()) * EDGES_PER_MERGED_LINK
                           <= state.getEdgeCount());
       case ROUTE_ROWS ->
           next.clearSourceCounts()
+              .clearSlotCounts()
+              .clearEntryCounts()
+              .clearClusterCounts()
               .setDroppedSelfLoopCount(sumCounts(results.getSelfLoopCountsList()));
       default -> {}
     }
   }
 
-  private static long sumCounts(List<? extends Number> counts) {
-    return counts.stream().mapToLong(Number::longValue).sum();
-  }
-
-  /** Returns a count of whole waves of tasks, whose items fit in their memory. */
-  private static int chooseTaskCount(
-      SortContext planner, ClusteringState state, long itemCount, long itemBytes) {
-    long maxItemCount =
-        Math.clamp(planner.getMemoryBytes(16) / itemBytes, 1, ClusteringTask.MAX_SOURCE_COUNT / 2);
-    long waveCount = Math.ceilDiv(itemCount, maxItemCount * state.getMinTaskCount());
-    return Math.clamp(waveCount * state.getMinTaskCount(), 1, MAX_TASK_COUNT);
+  private static long sumCounts(List<Long> counts) {
+    return counts.stream().mapToLong(Long::longValue).sum();
   }
 
   private static ClusteringStep chooseNextStep(ClusteringState state) {
-    int iterationCount =
-        switch (state.getStep()) {
-          case PROPAGATE_LABELS -> LabelPropagation.ROUND_COUNT;
-          case FOLLOW_PARENTS -> ClusterMerging.FOLLOW_COUNT;
-          default -> 1;
-        };
-    if (state.getIteration() + 1 < iterationCount) {
+    if (state.getStep() == ClusteringStep.FOLLOW_PARENTS
+        && state.getIteration() + 1 < ClusterMerging.FOLLOW_COUNT) {
       return state.getStep();
     }
-    return state.getStep() == ClusteringStep.MERGE_CLUSTERS && !state.getIsLastMerge()
+    return state.getStep() == ClusteringStep.SEND_ROOTS && !state.getIsLastMerge()
         ? ClusteringStep.LINK_CLUSTERS
         : ClusteringStep.forNumber(state.getStepValue() + 1);
   }
 
   /** Returns whether {@code step} or a later one reads runs that are older than its predecessor. */
   private static boolean isRetained(RunKind kind, ClusteringStep step) {
-    ClusteringStep lastReader =
-        switch (kind) {
-          case SHUFFLE, RESPONSES, ROUTED_ROWS, NEIGHBOR_REQUESTS ->
-              ClusteringStep.SAMPLE_NEIGHBORS;
-          case PARENTS -> ClusteringStep.FOLLOW_PARENTS;
-          case LABELS -> ClusteringStep.LINK_CLUSTERS;
-          case LABEL_REQUESTS -> ClusteringStep.SEND_ROOTS;
-          case SOURCE_KEYS, ORIGINS, HIGH_KEY_BITS, LOW_KEY_BITS -> ClusteringStep.ASSIGN_SOURCES;
-          case VOTES, PARTITIONS -> ClusteringStep.WRITE_INDEXES;
-          default -> ClusteringStep.MERGE_CLUSTERS;
-        };
-    return step.getNumber() <= lastReader.getNumber();
+    return switch (kind) {
+      case PARENTS -> step == ClusteringStep.FOLLOW_PARENTS;
+      case REQUESTED_KEYS ->
+          step == ClusteringStep.FOLLOW_PARENTS || step == ClusteringStep.SEND_ROOTS;
+      case ORIGINS, COST_SAMPLES, SORT_KEYS, SLOTS ->
+          step.getNumber() <= ClusteringStep.ORDER_SOURCES_VALUE;
+      case PLACEMENTS -> step == ClusteringStep.WRITE_INDEXES;
+      default -> false;
+    };
   }
 }

@@ -2,57 +2,79 @@ package org.lorvik.engine.preparation.order;
 
 import org.lorvik.engine.memory.BufferManager;
 
-/**
- * An off-heap hash table for the keys of some consecutive buckets. Its slots are in the order of
- * the keys, so the accesses to one bucket stay in the cache.
- */
+/** An off-heap hash table from uniformly distributed keys to values that are not negative. */
 final class KeyMap implements AutoCloseable {
   private static final long FREE = -1;
   private static final int MIN_SLOT_COUNT = 16;
 
-  private final BufferManager manager;
-  private final int bucketBits;
-  // A key and its value per slot.
+  private final long firstKey;
+  private final long keyScale;
+
+  /** A key and its value per slot. The slots are in the order of the keys. */
   private LongArray slots;
+
   private int slotCount;
   private int size;
-  private long firstKey;
-  private long keyCount;
-  private double slotsPerKey;
 
-  KeyMap(BufferManager manager, int bucketBits) {
-    this.manager = manager;
-    slots = new LongArray(manager, 0);
-    this.bucketBits = bucketBits;
+  /** Keeps the compiler from removing the loads that prefetch the slots. */
+  long prefetchedBits;
+
+  /** A key's distance from {@code firstKey}, times {@code keyScale}, is an unsigned 64-bit hash. */
+  KeyMap(BufferManager manager, long firstKey, long keyScale) {
+    this.firstKey = firstKey;
+    this.keyScale = keyScale;
+    slotCount = MIN_SLOT_COUNT;
+    slots = new LongArray(manager, 2 * slotCount, FREE);
   }
 
-  /** Empties the table. It grows beyond {@code expectedSize}, but slowly for ordered buckets. */
-  KeyMap resetBuckets(int firstBucket, int endBucket, int expectedSize) {
-    firstKey = VertexKeys.getFirstKey(firstBucket, bucketBits);
-    keyCount = VertexKeys.getFirstKey(endBucket, bucketBits) - firstKey;
-    clearSlots(Math.max(MIN_SLOT_COUNT, 2 * expectedSize + expectedSize / 2));
-    return this;
+  /** Makes room for {@code count} keys. Growing later is slow if the keys arrive in order. */
+  void reserveEntries(int count) {
+    if (count <= slotCount / 3 * 2) {
+      return;
+    }
+    int newSlotCount = Math.multiplyExact(2, count);
+    LongArray newSlots =
+        new LongArray(slots.getBuffer().getManager(), Math.multiplyExact(2, newSlotCount), FREE);
+    try (LongArray oldSlots = slots) {
+      slots = newSlots;
+      slotCount = newSlotCount;
+      size = 0;
+      for (int index = 0; index < oldSlots.getLength(); index += 2) {
+        if (oldSlots.getValue(index + 1) != FREE) {
+          putIfAbsent(oldSlots.getValue(index), oldSlots.getValue(index + 1));
+        }
+      }
+    }
   }
 
   int getSize() {
     return size;
   }
 
+  /** Loads the slots of the first {@code count} keys, so that their cache misses overlap. */
+  void prefetchKeys(long[] keys, int count) {
+    long bits = 0;
+    for (int index = 0; index < count; index++) {
+      bits |= slots.getValue(2 * getHomeSlot(keys[index]));
+    }
+    prefetchedBits = bits;
+  }
+
   long getOrDefault(long key, long defaultValue) {
-    int slot = findSlot(key);
-    return slots.getValue(2 * slot) == FREE ? defaultValue : slots.getValue(2 * slot + 1);
+    long value = slots.getValue(2 * findSlot(key) + 1);
+    return value == FREE ? defaultValue : value;
   }
 
   /** Returns the value of {@code key}, which is {@code value} if the key is new. */
   long putIfAbsent(long key, long value) {
     int slot = findSlot(key);
-    if (slots.getValue(2 * slot) != FREE) {
+    if (slots.getValue(2 * slot + 1) != FREE) {
       return slots.getValue(2 * slot + 1);
     }
     slots.setValue(2 * slot, key);
     slots.setValue(2 * slot + 1, value);
-    if (++size > slotCount / 2) {
-      growTable();
+    if (++size > slotCount / 3 * 2) {
+      reserveEntries(size);
     }
     return value;
   }
@@ -62,35 +84,15 @@ final class KeyMap implements AutoCloseable {
     slots.close();
   }
 
+  private int getHomeSlot(long key) {
+    return (int) Math.unsignedMultiplyHigh((key - firstKey) * keyScale, slotCount);
+  }
+
   private int findSlot(long key) {
-    int slot = (int) ((double) (key - firstKey) * slotsPerKey);
-    for (long other = slots.getValue(2 * slot);
-        other != key && other != FREE;
-        other = slots.getValue(2 * slot)) {
+    int slot = getHomeSlot(key);
+    while (slots.getValue(2 * slot) != key && slots.getValue(2 * slot + 1) != FREE) {
       slot = slot + 1 == slotCount ? 0 : slot + 1;
     }
     return slot;
-  }
-
-  private void clearSlots(int newSlotCount) {
-    slots.reserveLength(Math.multiplyExact(2, newSlotCount));
-    slots.fillValues(0, 2 * newSlotCount, FREE);
-    slotCount = newSlotCount;
-    slotsPerKey = (double) (slotCount - 1) / (double) keyCount;
-    size = 0;
-  }
-
-  private void growTable() {
-    int oldSlotCount = slotCount;
-    LongArray newSlots = new LongArray(manager, 0);
-    try (LongArray oldSlots = slots) {
-      slots = newSlots;
-      clearSlots(2 * oldSlotCount);
-      for (int slot = 0; slot < oldSlotCount; slot++) {
-        if (oldSlots.getValue(2 * slot) != FREE) {
-          putIfAbsent(oldSlots.getValue(2 * slot), oldSlots.getValue(2 * slot + 1));
-        }
-      }
-    }
   }
 }

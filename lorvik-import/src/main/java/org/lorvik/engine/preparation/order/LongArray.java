@@ -1,6 +1,7 @@
 package org.lorvik.engine.preparation.order;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Objects;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -15,8 +16,7 @@ final class LongArray implements AutoCloseable {
   private long address;
   private int length;
 
-  /** Takes ownership of {@code buffer}. */
-  LongArray(NativeBuffer buffer) {
+  private LongArray(NativeBuffer buffer) {
     this.buffer = buffer;
     address = buffer.getAddress();
     length = Math.toIntExact(buffer.getSize() / Long.BYTES);
@@ -94,26 +94,41 @@ final class LongArray implements AutoCloseable {
     NativeMemory.setLong(address, Objects.checkIndex(index, length), value);
   }
 
-  /** Copies the first {@code count} of {@code values} to the elements from {@code first} on. */
-  void setValues(int first, long[] values, int count) {
+  /**
+   * Copies {@code count} of {@code values}, from {@code start} on, to the elements from {@code
+   * first} on.
+   */
+  void setValues(int first, long[] values, int start, int count) {
     Objects.checkFromIndexSize(first, count, length);
     for (int index = 0; index < count; index++) {
-      NativeMemory.setLong(address, first + index, values[index]);
+      NativeMemory.setLong(address, first + index, values[start + index]);
     }
   }
 
-  /** Sets the element {@code key - firstKey} to the value of each record. */
-  void scatterRecords(RecordBatch batch, long firstKey) {
-    for (int index = 0; index < batch.count; index++) {
-      setValue((int) (batch.keys[index] - firstKey), batch.values[index]);
+  /** Replaces each of the first {@code count} indexes in {@code column} by its element. */
+  void gatherValues(long[] column, int count) {
+    for (int index = 0; index < count; index++) {
+      column[index] = getValue((int) column[index]);
     }
   }
 
-  /** Scans the records ({@code firstKey} + index, element). */
-  void scanRecords(long firstKey, BatchSink sink) throws IOException {
+  /** Returns a sink that stores the values of its records from the first element on. */
+  BatchSink createAppender() {
+    int[] position = {0};
+    return batch -> {
+      reserveLength(position[0] + batch.count);
+      setValues(position[0], batch.values, 0, batch.count);
+      position[0] += batch.count;
+    };
+  }
+
+  /** Scans the records (0, element). */
+  void scanRecords(BatchSink sink) throws IOException {
     RecordBatch batch = new RecordBatch();
+    Arrays.fill(batch.weights, RecordSink.UNIT_WEIGHT);
     for (int first = 0; first < length; first += RecordBatch.CAPACITY) {
-      fillBatch(first, firstKey, batch);
+      batch.count = Math.min(RecordBatch.CAPACITY, length - first);
+      getValues(first, batch.values, 0, batch.count);
       sink.addBatch(batch);
     }
   }
@@ -122,14 +137,6 @@ final class LongArray implements AutoCloseable {
   public void close() {
     if (!buffer.isClosed()) {
       buffer.close();
-    }
-  }
-
-  private void fillBatch(int first, long firstKey, RecordBatch batch) {
-    batch.count = Math.min(RecordBatch.CAPACITY, length - first);
-    for (int index = 0; index < batch.count; index++) {
-      batch.setRecord(
-          index, firstKey + first + index, getValue(first + index), RecordSink.UNIT_WEIGHT);
     }
   }
 }

@@ -1,97 +1,104 @@
 package org.lorvik.engine.preparation.order;
 
 import java.io.IOException;
-import org.lorvik.engine.proto.ClusteringResult;
+import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RecordBatch;
+import org.lorvik.engine.preparation.sort.RecordSink;
+import org.lorvik.engine.preparation.task.EdgeFilter;
 import org.lorvik.engine.proto.ClusteringState;
 import org.lorvik.engine.proto.RunKind;
 
 /**
- * Selects each source's <i>sample</i>: the smallest priorities among its targets. A task samples
- * the runs that its worker has, and sends each row to the bucket of its source. That row's tag is
- * its run, and its values are its sample, and then its number in the run with its edge count.
+ * Reduces each run of edges, on the worker that has it, to a run of records (source id, target's
+ * label, run). They hold each source's {@link NeighborSample}, and a uniform sample of the edges.
  */
-final class NeighborSampling {
-  static final int SAMPLE_SIZE = 16;
+final class NeighborSampling implements BatchSink {
+  /** The flag of a label whose edge is in the uniform sample. */
+  static final long SAMPLED_EDGE = 1L << VertexKeys.BIT_COUNT;
 
-  /** The expected number of sampled keys in a graph with one edge per source. */
-  private static final long MAX_SAMPLED_KEY_COUNT = 1 << 16;
+  /** With one edge per source, the sample of the sources has this many for each task. */
+  private static final long SAMPLED_SOURCES_PER_TASK = 8192;
 
-  private final ClusteringTask task;
-  private final boolean keepsAllTargets;
-  private final long keyLimit;
-  private long sampleCount;
-  private long rowNumber;
+  private final long edgeLimit;
+  private final long sourceLimit;
+  private final RecordSink sampledSources;
+  private final BatchSink sink;
+  private final int run;
+  private final NeighborSample sample = new NeighborSample();
+  private final RecordBatch records = new RecordBatch();
+  private long source;
 
-  private NeighborSampling(ClusteringTask task) {
-    this.task = task;
-    // Only the bucket's task can count the distinct targets.
-    keepsAllTargets = task.getState().getDropsDuplicates();
-    keyLimit = (long) (getKeyRate(task.getState()) * (1L << VertexKeys.BIT_COUNT));
+  private NeighborSampling(
+      ClusteringState state, int run, RecordSink sampledSources, BatchSink sink) {
+    this.run = run;
+    this.sampledSources = sampledSources;
+    this.sink = sink;
+    edgeLimit = PartitionBounds.getSampleLimit(state);
+    sourceLimit = getSourceLimit(state);
   }
 
-  static void sampleNeighbors(ClusteringTask task, ImportTask input) throws IOException {
-    NeighborSampling sampling = new NeighborSampling(task);
-    try (RowShuffle rows = task.createBucketShuffle(12)) {
-      for (int run = input.getFirstItem(); run < input.getEndItem(); run++) {
-        int runIndex = run;
-        sampling.rowNumber = 0;
-        EdgeRows.scanRows(input, run, row -> sampling.sampleRow(row, runIndex, rows));
+  static void sampleNeighbors(ClusteringTask task) throws IOException {
+    EdgeFilter filter = task.createEdgeFilter();
+    task.shuffleRecords(
+        RunKind.SHUFFLE,
+        sampledSources ->
+            task.getContext()
+                .forEachItem(
+                    run ->
+                        task.writeRun(
+                            RunKind.NEIGHBORS,
+                            sink -> {
+                              var sampling =
+                                  new NeighborSampling(task.getState(), run, sampledSources, sink);
+                              task.scanEdgeRun(run, filter.omitSelfLoops(sampling));
+                              sampling.finishRow();
+                              sampling.records.flushRecords(sink);
+                            })));
+  }
+
+  /** Returns the limit of the sample of the sources, from which their ranges are chosen. */
+  static long getSourceLimit(ClusteringState state) {
+    return VertexKeys.getLimit(
+        SAMPLED_SOURCES_PER_TASK * state.getMinTaskCount(), state.getEdgeCount());
+  }
+
+  @Override
+  public void addBatch(RecordBatch edges) throws IOException {
+    convertIdsToLabels(edges.values, edges.count);
+    for (int start = 0, end; start < edges.count; start = end) {
+      if (edges.keys[start] != source) {
+        finishRow();
+        source = edges.keys[start];
       }
-      task.addRuns(RunKind.SHUFFLE, rows.finishRuns());
-      task.getResult().addSampleCounts(sampling.sampleCount);
+      end = edges.findKeyEnd(start, edges.count);
+      addLabels(edges.values, start, end);
     }
   }
 
-  /** Returns the number of sources, or a little more, from the results of this step. */
-  static long estimateSourceCount(ClusteringState state, ClusteringResult results) {
-    long keyCount = results.getSampledKeysList().stream().distinct().count();
-    return (long) (((double) keyCount + 3 * Math.sqrt((double) keyCount + 1)) / getKeyRate(state));
+  private static void convertIdsToLabels(long[] column, int count) {
+    for (int index = 0; index < count; index++) {
+      column[index] = VertexKeys.getLabel(column[index]);
+    }
   }
 
-  /** Moves the sample of {@code count} priorities to their front, and returns its size. */
-  static int selectSample(long[] priorities, int count) {
-    // A quickselect. Comparisons of hashes are unpredictable, so its inner loop has no branch.
-    for (int start = 0, end = count; start < SAMPLE_SIZE && end > SAMPLE_SIZE; ) {
-      long pivot = priorities[end - 1];
-      int middle = start;
-      for (int index = start; index < end - 1; index++) {
-        long priority = priorities[index];
-        priorities[index] = priorities[middle];
-        priorities[middle] = priority;
-        middle += (int) ((priority - pivot) >>> 63);
-      }
-      priorities[end - 1] = priorities[middle];
-      priorities[middle] = pivot;
-      if (middle < SAMPLE_SIZE) {
-        start = middle + 1;
-      } else {
-        end = middle;
+  private void addLabels(long[] labels, int start, int end) throws IOException {
+    long sourceHash = VertexKeys.hashId(source);
+    for (int index = start; index < end; index++) {
+      sample.addLabel(labels[index]);
+      if (VertexKeys.isSampled(sourceHash + labels[index] + 1, edgeLimit)) {
+        records.addRecord(source, SAMPLED_EDGE | labels[index], run, sink);
       }
     }
-    return Math.min(count, SAMPLE_SIZE);
   }
 
-  private static double getKeyRate(ClusteringState state) {
-    return Math.min(1, (double) MAX_SAMPLED_KEY_COUNT / (double) (state.getEdgeCount() + 1));
-  }
-
-  private void sampleRow(Row row, int run, RowShuffle rows) throws IOException {
-    int edgeCount = row.count;
-    if (edgeCount == 0) {
-      return;
+  private void finishRow() throws IOException {
+    int size = sample.getSize();
+    for (int index = 0; index < size; index++) {
+      records.addRecord(source, sample.labels[index], run, sink);
     }
-    for (int index = 0; index < edgeCount; index++) {
-      row.values[index] = VertexKeys.getPriority(row.values[index]);
+    if (size > 0 && VertexKeys.isSampled(VertexKeys.hashId(source), sourceLimit)) {
+      sampledSources.addRecord(source, 0, RecordSink.UNIT_WEIGHT);
     }
-    int size = keepsAllTargets ? edgeCount : selectSample(row.values, edgeCount);
-    sampleCount += size;
-    row.values[size] = rowNumber++ << Row.COUNT_BITS | edgeCount;
-    row.count = size + 1;
-    row.tag = run;
-    row.id = VertexKeys.getKey(VertexKeys.getPriority(row.id));
-    if (row.id < keyLimit) {
-      task.getResult().addSampledKeys(row.id);
-    }
-    rows.addRow(task.getBucket(row.id), row);
+    sample.clearLabels();
   }
 }

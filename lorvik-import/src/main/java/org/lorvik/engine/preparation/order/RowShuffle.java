@@ -13,8 +13,8 @@ import org.lorvik.engine.preparation.sort.SortContext;
 import org.lorvik.engine.proto.SortedRun;
 
 /**
- * Sorts rows by a small key, and writes them as runs. A row is consecutive records with its key:
- * one with its id, one with its tag and count, and one per value. No row spans two runs.
+ * Sorts rows of edges by partition, and writes them as runs. A row is consecutive records with that
+ * key: one with its source, one with its count, and one per target. No row spans two runs.
  */
 final class RowShuffle implements AutoCloseable {
   private static final int HEADER_LENGTH = 2;
@@ -51,53 +51,64 @@ final class RowShuffle implements AutoCloseable {
         Math.min(
             context.getMemoryBytes(memoryShare) / wordBytes,
             RecordSorter.getUsefulBytes(context) / Long.BYTES);
-    maxWordCount = Math.clamp(limit, HEADER_LENGTH + Row.MAX_COUNT, MAX_WORD_COUNT);
+    maxWordCount = Math.clamp(limit, HEADER_LENGTH + RecordBatch.CAPACITY, MAX_WORD_COUNT);
   }
 
-  /** Returns a sink for the records of whole runs, or of one key, that passes on their rows. */
-  static BatchSink createDecoder(boolean isWeighted, Row.Sink sink) {
-    Row row = new Row();
-    // The header's words that have been read, and the row's final count.
-    int[] progress = new int[2];
-    return records -> {
-      for (int index = 0; index < records.count; ) {
-        if (progress[0] == 0) {
-          row.id = records.values[index++];
-          progress[0] = 1;
-        } else if (progress[0] == 1) {
-          row.tag = records.values[index] >>> Row.COUNT_BITS;
-          progress[1] = (int) records.values[index++] & Row.MAX_COUNT;
-          progress[0] = HEADER_LENGTH;
-          row.count = 0;
-        } else {
-          int end = Math.min(records.count, index + progress[1] - row.count);
-          row.appendRecords(records, index, end, isWeighted);
-          index = end;
-          if (row.count == progress[1]) {
-            progress[0] = 0;
-            sink.addRow(row);
+  /** Returns a sink for whole rows that passes on records (source id, target id, weight). */
+  static BatchSink createDecoder(boolean isWeighted, BatchSink sink) {
+    return new BatchSink() {
+      private final RecordBatch edges = new RecordBatch();
+      private long source;
+      private boolean expectsCount;
+      private int remainingCount;
+
+      @Override
+      public void addBatch(RecordBatch records) throws IOException {
+        for (int index = 0; index < records.count; ) {
+          if (remainingCount > 0) {
+            int count = Math.min(remainingCount, records.count - index);
+            edges.fillKeys(edges.count, edges.count + count, source);
+            System.arraycopy(records.values, index, edges.values, edges.count, count);
+            if (isWeighted) {
+              System.arraycopy(records.weights, index, edges.weights, edges.count, count);
+            }
+            edges.count += count;
+            remainingCount -= count;
+            index += count;
+          } else if (expectsCount) {
+            remainingCount = (int) (records.values[index++] - source);
+            expectsCount = false;
+          } else {
+            source = records.values[index++];
+            expectsCount = true;
           }
         }
+        if (!isWeighted) {
+          Arrays.fill(edges.weights, RecordSink.UNIT_WEIGHT);
+        }
+        edges.flushRecords(sink);
       }
     };
   }
 
-  /** Adds a row that has at least one value. */
-  void addRow(int key, Row row) throws IOException {
-    if (wordCount + HEADER_LENGTH + row.count > maxWordCount) {
+  /** Adds the records of one source from {@code first} up to {@code end}. */
+  void addRow(int key, RecordBatch edges, int first, int end) throws IOException {
+    int count = end - first;
+    if (wordCount + HEADER_LENGTH + count > maxWordCount) {
       writeRun();
     }
     int start = wordCount;
-    wordCount += HEADER_LENGTH + row.count;
+    wordCount += HEADER_LENGTH + count;
     words.reserveLength(wordCount, maxWordCount);
-    words.setValue(start, row.id);
-    words.setValue(start + 1, row.tag << Row.COUNT_BITS | row.count);
-    words.setValues(start + HEADER_LENGTH, row.values, row.count);
+    words.setValue(start, edges.keys[first]);
+    // A count that is near the source widens no frame.
+    words.setValue(start + 1, edges.keys[first] + count);
+    words.setValues(start + HEADER_LENGTH, edges.values, first, count);
     if (isWeighted) {
       weights.reserveLength(wordCount, maxWordCount);
-      // A weight of the row widens no frame.
-      weights.fillValues(start, HEADER_LENGTH, row.weights[0]);
-      weights.setValues(start + HEADER_LENGTH, row.weights, row.count);
+      // Neither does a weight of the row.
+      weights.fillValues(start, HEADER_LENGTH, edges.weights[first]);
+      weights.setValues(start + HEADER_LENGTH, edges.weights, first, count);
     }
     rows.reserveLength(rowCount + 1, maxWordCount / (HEADER_LENGTH + 1));
     rows.setValue(rowCount++, (long) key << Integer.SIZE | start);
@@ -162,10 +173,10 @@ final class RowShuffle implements AutoCloseable {
       }
       long row = sortedRows.getValue(index);
       int start = (int) row;
-      int end = start + HEADER_LENGTH + ((int) words.getValue(start + 1) & Row.MAX_COUNT);
+      int end = start + HEADER_LENGTH + (int) (words.getValue(start + 1) - words.getValue(start));
       while (start < end) {
         int count = Math.min(end - start, RecordBatch.CAPACITY - batch.count);
-        Arrays.fill(batch.keys, batch.count, batch.count + count, row >>> Integer.SIZE);
+        batch.fillKeys(batch.count, batch.count + count, row >>> Integer.SIZE);
         words.getValues(start, batch.values, batch.count, count);
         if (isWeighted) {
           weights.getValues(start, batch.weights, batch.count, count);

@@ -1,56 +1,32 @@
 package org.lorvik.engine.preparation.order;
 
-import java.io.IOException;
-import org.lorvik.engine.proto.RunKind;
 import org.lorvik.formats.generator.SplitMix;
 
 /**
- * A 128-bit sort key per source. Each step prepends the code of a larger cluster, so a cluster's
- * vertices are adjacent at every level. The codes of the smallest clusters may be shifted out.
+ * A source's <i>sort key</i> has 64 bits. Each step prepends the code of a larger cluster, so a
+ * cluster's sources are adjacent at every level. The codes of the smallest ones are shifted out.
  */
-final class SortKeys implements AutoCloseable {
-  private final LongArray highBits;
-  private final LongArray lowBits;
+final class SortKeys {
+  private static final int FIRST_CODE_BITS = 12;
+  private static final int ROOT_CODE_BITS = 24;
 
-  /** Reads the keys of the task's sources. They are 0 before the first write. */
-  SortKeys(ClusteringTask task) throws IOException {
-    highBits = task.readArray(RunKind.HIGH_KEY_BITS);
-    try {
-      lowBits = task.readArray(RunKind.LOW_KEY_BITS);
-    } catch (IOException | RuntimeException exception) {
-      highBits.close();
-      throw exception;
-    }
-  }
+  private SortKeys() {}
 
-  /** Returns a hash of {@code label} that is independent of its priority. */
+  /** Returns a hash of {@code label} that is independent of its magnitude. */
   static long getCode(long label, int bitCount) {
     return SplitMix.mixBits(label) >>> (Long.SIZE - bitCount);
   }
 
-  long getHighBits(int vertex) {
-    return highBits.getValue(vertex);
-  }
-
-  long getLowBits(int vertex) {
-    return lowBits.getValue(vertex);
+  static long createKey(long idHash, long firstLabel) {
+    return prependBits(idHash, getCode(firstLabel, FIRST_CODE_BITS), FIRST_CODE_BITS);
   }
 
   /** Prepends the low {@code bitCount} bits of {@code bits}, which must be 1 to 63. */
-  void prependBits(int vertex, long bits, int bitCount) {
-    long high = getHighBits(vertex);
-    lowBits.setValue(vertex, high << (Long.SIZE - bitCount) | getLowBits(vertex) >>> bitCount);
-    highBits.setValue(vertex, bits << (Long.SIZE - bitCount) | high >>> bitCount);
+  static long prependBits(long sortKey, long bits, int bitCount) {
+    return bits << (Long.SIZE - bitCount) | sortKey >>> bitCount;
   }
 
-  void writeKeys(ClusteringTask task) throws IOException {
-    task.writeArray(RunKind.HIGH_KEY_BITS, highBits);
-    task.writeArray(RunKind.LOW_KEY_BITS, lowBits);
-  }
-
-  @Override
-  public void close() {
-    highBits.close();
-    lowBits.close();
+  static long completeKey(long sortKey, long lastLabel) {
+    return prependBits(sortKey, getCode(lastLabel, ROOT_CODE_BITS), ROOT_CODE_BITS);
   }
 }

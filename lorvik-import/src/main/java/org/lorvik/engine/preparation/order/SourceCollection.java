@@ -1,186 +1,177 @@
 package org.lorvik.engine.preparation.order;
 
 import java.io.IOException;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.proto.ClusteringState;
 import org.lorvik.engine.proto.RunKind;
 
-/** Numbers the sources of a task's buckets, and merges the samples and degrees of their rows. */
+/**
+ * Numbers the sources in a task's range of ids, and merges the samples of their <i>rows</i>. A row
+ * is the edges of one source in one run. A source is also in its own sample.
+ */
 final class SourceCollection implements AutoCloseable {
-  private static final int SAMPLE_SIZE = NeighborSampling.SAMPLE_SIZE;
+  private static final int STRIDE = NeighborSample.MAX_SIZE;
+
+  /** Stands for the source itself among the labels of its sampled edges. */
+  private static final long SAMPLED_SOURCE = -1;
 
   private final ClusteringTask task;
+  private final long sampleLimit;
   private final KeyMap numbers;
-  private final LongArray keys;
-  private final LongArray degrees;
-  private final LongArray labels;
-  private final LongArray sampleEnds;
+  private final LongArray idHashes;
   private final LongArray samples;
-  // The samples of one bucket, each in SAMPLE_SIZE elements. Meanwhile sampleEnds has their sizes.
-  private final LongArray bucketSamples;
-  // Records (source number, target's priority) of one bucket, if the graph drops duplicate edges.
-  private final @Nullable RecordSorter edges;
+
+  /** Records (source id, label) of the uniform sample. */
+  private final RecordSorter costSamples;
+
+  private final NeighborSample sample = new NeighborSample();
   private final RecordBatch origins = new RecordBatch();
-  private int firstBucketSource;
-  private int sourceCount;
-  private int sampleCount;
+  private final long[] hashes = new long[RecordBatch.CAPACITY];
+  private final int[] ends = new int[RecordBatch.CAPACITY];
+  private long previousHash;
+  private long previousRun = -1;
 
   private SourceCollection(ClusteringTask task) {
-    keys = new LongArray(task.getBufferManager(), 0);
-    degrees = new LongArray(task.getBufferManager(), 0);
-    labels = new LongArray(task.getBufferManager(), 0);
-    sampleEnds = new LongArray(task.getBufferManager(), 0);
-    samples = new LongArray(task.getBufferManager(), 0);
-    bucketSamples = new LongArray(task.getBufferManager(), 0);
     this.task = task;
-    numbers = task.createKeyMap();
-    edges = task.getState().getDropsDuplicates() ? new RecordSorter(task.getContext(), 3) : null;
+    sampleLimit = PartitionBounds.getSampleLimit(task.getState());
+    numbers = new KeyMap(task.getBufferManager(), 0, 1);
+    idHashes = new LongArray(task.getBufferManager(), 0);
+    samples = new LongArray(task.getBufferManager(), 0);
+    costSamples = new RecordSorter(task.getContext(), 1);
   }
 
   static void collectSources(ClusteringTask task) throws IOException {
     try (SourceCollection sources = new SourceCollection(task)) {
       ClusteringState state = task.getState();
-      int expectedCount = Math.toIntExact(state.getVertexCount() / state.getRangeCount());
+      // The ranges come from a sample.
+      int expectedCount = Math.toIntExact(state.getSourceCount() / state.getRangeCount() * 9 / 8);
+      sources.numbers.reserveEntries(expectedCount);
       sources.reserveSources(expectedCount);
-      sources.samples.reserveLength(Math.multiplyExact(expectedCount, state.getMeanSampleSize()));
-      task.writeRun(RunKind.ORIGINS, sources::readBuckets);
-      sources.writeSources();
+      task.writeOwnRun(RunKind.ORIGINS, sources::readRows);
+      task.writeOwnRun(RunKind.COST_SAMPLES, sources::scanCostSamples);
+      sources.writeRequests();
     }
   }
 
   @Override
   public void close() {
     numbers.close();
-    keys.close();
-    degrees.close();
-    labels.close();
-    sampleEnds.close();
+    idHashes.close();
     samples.close();
-    bucketSamples.close();
-    if (edges != null) {
-      edges.close();
-    }
+    costSamples.close();
   }
 
   private void reserveSources(int count) {
-    keys.reserveLength(count);
-    degrees.reserveLength(count);
-    labels.reserveLength(count);
-    sampleEnds.reserveLength(count);
+    idHashes.reserveLength(count);
+    samples.reserveLength(Math.multiplyExact(count, STRIDE));
   }
 
-  /**
-   * Passes a record (task, run and row number, source number) for each row to {@code originSink}.
-   */
-  private void readBuckets(BatchSink originSink) throws IOException {
-    BatchSink decoder = RowShuffle.createDecoder(false, row -> addRow(row, originSink));
-    task.forEachBucket(
-        (bucket, rows) -> {
-          numbers.resetBuckets(bucket, bucket + 1, numbers.getSize());
-          rows.scanBatches(decoder);
-          if (edges != null) {
-            edges
-                .omitDuplicates()
-                .scanRecords((source, priority, _) -> addDistinctEdge((int) source, priority));
-            edges.clearRecords();
-          }
-          finishBucket();
-        });
+  /** Passes a record (run, source number) for each row to {@code originSink}. */
+  private void readRows(BatchSink originSink) throws IOException {
+    long[] firstIds =
+        task.getState().getFirstSourceIdsList().stream().mapToLong(Long::longValue).toArray();
+    int range = task.getIndex();
+    try (ShuffleReader reader = task.openRuns(RunKind.NEIGHBORS, firstIds, range, range + 1)) {
+      reader.readBatches(range, records -> addRecords(records, originSink));
+    }
     origins.flushRecords(originSink);
   }
 
-  private void addRow(Row row, BatchSink originSink) throws IOException {
-    int source = (int) numbers.putIfAbsent(row.id, sourceCount);
-    if (source == sourceCount) {
-      reserveSources(++sourceCount);
-      bucketSamples.reserveLength(getSampleStart(sourceCount));
-      keys.setValue(source, row.id);
-      degrees.setValue(source, 0);
-      sampleEnds.setValue(source, 0);
+  private void addRecords(RecordBatch records, BatchSink originSink) throws IOException {
+    task.getContext().checkCancellation();
+    int rowCount = findRows(records);
+    numbers.prefetchKeys(hashes, rowCount);
+    for (int row = 0, start = 0; row < rowCount; start = ends[row++]) {
+      int source = addRow(records, start, ends[row], hashes[row]);
+      // A row may continue in the next batch.
+      if (hashes[row] != previousHash || records.weights[start] != previousRun) {
+        previousHash = hashes[row];
+        previousRun = records.weights[start];
+        origins.addRecord(previousRun, source, RecordSink.UNIT_WEIGHT, originSink);
+      }
     }
-    int priorityCount = row.count - 1;
-    long trailer = row.values[priorityCount];
-    if (edges == null) {
-      degrees.addValue(source, trailer & Row.MAX_COUNT);
-      int oldSize = (int) sampleEnds.getValue(source);
-      bucketSamples.getValues(getSampleStart(source), row.values, priorityCount, oldSize);
-      int size = NeighborSampling.selectSample(row.values, priorityCount + oldSize);
-      bucketSamples.setValues(getSampleStart(source), row.values, size);
-      sampleEnds.setValue(source, size);
+  }
+
+  /** Stores the end and the source's hash of each row in the batch, and returns their count. */
+  private int findRows(RecordBatch records) {
+    int row = 0;
+    for (int index = 1; index < records.count; index++) {
+      long difference =
+          (records.keys[index] ^ records.keys[index - 1])
+              | (records.weights[index] ^ records.weights[index - 1]);
+      ends[row] = index;
+      row += (int) ((difference | -difference) >>> 63);
+    }
+    ends[row] = records.count;
+    for (int index = 0; index <= row; index++) {
+      hashes[index] = VertexKeys.hashId(records.keys[ends[index] - 1]);
+    }
+    return row + 1;
+  }
+
+  /** Returns the number of the row's source. */
+  private int addRow(RecordBatch records, int start, int end, long idHash) throws IOException {
+    long id = records.keys[start];
+    int newSource = numbers.getSize();
+    int source = (int) numbers.putIfAbsent(idHash, newSource);
+    if (source == newSource) {
+      reserveSources(newSource + 1);
+      idHashes.setValue(source, idHash);
+      sample.clearLabels();
+      sample.labels[0] = VertexKeys.getLabel(id);
+      if (VertexKeys.isSampled(idHash, sampleLimit)) {
+        costSamples.addRecord(id, SAMPLED_SOURCE, RecordSink.UNIT_WEIGHT);
+      }
     } else {
-      for (int index = 0; index < priorityCount; index++) {
-        edges.addRecord(source, row.values[index], RecordSink.UNIT_WEIGHT);
+      samples.getValues(source * STRIDE, sample.labels, 0, STRIDE);
+    }
+    for (int index = start; index < end; index++) {
+      sample.addLabel(records.values[index] & VertexKeys.MASK);
+      if (records.values[index] >= NeighborSampling.SAMPLED_EDGE) {
+        costSamples.addRecord(id, records.values[index], RecordSink.UNIT_WEIGHT);
       }
     }
-    long origin = RowRouting.encodeOrigin((int) row.tag, trailer >>> Row.COUNT_BITS);
-    origins.addRecord(task.getFirstRank(), origin, source, originSink);
+    samples.setValues(source * STRIDE, sample.labels, 0, STRIDE);
+    return source;
   }
 
-  /** A source's priorities arrive in ascending order. */
-  private void addDistinctEdge(int source, long priority) {
-    degrees.addValue(source, 1);
-    int size = (int) sampleEnds.getValue(source);
-    if (size < SAMPLE_SIZE) {
-      bucketSamples.setValue(getSampleStart(source) + size, priority);
-      sampleEnds.setValue(source, size + 1);
-    }
+  /** Scans a record (0, source number, source id) for each sampled edge and source. */
+  private void scanCostSamples(BatchSink sink) throws IOException {
+    RecordBatch batch = new RecordBatch();
+    (task.createEdgeFilter().dropsDuplicates ? costSamples.omitDuplicates() : costSamples)
+        .scanRecords(
+            (id, _, _) ->
+                batch.addRecord(0, numbers.getOrDefault(VertexKeys.hashId(id), 0), id, sink));
+    batch.flushRecords(sink);
   }
 
-  private int getSampleStart(int source) {
-    return Math.multiplyExact(source - firstBucketSource, SAMPLE_SIZE);
-  }
-
-  /** Appends the bucket's samples. A source's first label is its smallest priority. */
-  private void finishBucket() {
-    for (int source = firstBucketSource; source < sourceCount; source++) {
-      int start = getSampleStart(source);
-      int size = (int) sampleEnds.getValue(source);
-      samples.reserveLength(sampleCount + size);
-      long label = VertexKeys.NONE;
-      for (int index = 0; index < size; index++) {
-        long priority = bucketSamples.getValue(start + index);
-        label = Math.min(label, priority);
-        samples.setValue(sampleCount + index, priority);
-      }
-      sampleCount += size;
-      labels.setValue(source, label);
-      sampleEnds.setValue(source, sampleCount);
-    }
-    firstBucketSource = sourceCount;
-  }
-
-  private void writeSources() throws IOException {
-    if (sourceCount > ClusteringTask.MAX_SOURCE_COUNT) {
-      throw new JobFailedException(
-          "a clustering task has %d sources, but the limit is %d; use --vertex-order id"
-              .formatted(sourceCount, ClusteringTask.MAX_SOURCE_COUNT));
-    }
-
-    task.getResult()
-        .addSourceCounts(sourceCount)
-        .addDegreeSums(IntStream.range(0, sourceCount).mapToLong(degrees::getValue).sum());
-    writeAndFree(RunKind.SOURCE_KEYS, keys);
-    writeAndFree(RunKind.OUT_DEGREES, degrees);
-    writeAndFree(RunKind.LABELS, labels);
-    bucketSamples.close();
-    samples.truncateLength(sampleCount);
-    KeyLookup.writeRequests(task, RunKind.NEIGHBOR_REQUESTS, samples);
+  /** Turns the samples into {@link SourceLabels}, and the ids' hashes into sort keys. */
+  private void writeRequests() throws IOException {
+    int sourceCount = numbers.getSize();
+    numbers.close();
+    costSamples.close();
+    int labelCount = 0;
     for (int source = 0; source < sourceCount; source++) {
-      int last = (int) sampleEnds.getValue(source) - 1;
-      samples.setValue(last, ~samples.getValue(last));
+      labelCount = appendLabels(source, labelCount);
     }
-    task.writeArray(RunKind.NEIGHBOR_SLOTS, task.getFirstRank() * SAMPLE_SIZE, samples);
+    samples.truncateLength(labelCount);
+    idHashes.truncateLength(sourceCount);
+    task.getResult().addSourceCounts(sourceCount);
+    SourceLabels.writeRequests(task, samples, idHashes, /* isMerging= */ false);
   }
 
-  private void writeAndFree(RunKind kind, LongArray array) throws IOException {
-    array.truncateLength(sourceCount);
-    task.writeArray(kind, array);
-    array.close();
+  private int appendLabels(int source, int start) {
+    samples.getValues(source * STRIDE, sample.labels, 0, STRIDE);
+    idHashes.setValue(source, SortKeys.createKey(idHashes.getValue(source), sample.labels[0]));
+    int size = sample.getSize();
+    for (int index = 0; index < STRIDE; index++) {
+      samples.setValue(start + index, SourceLabels.createEntry(sample.labels[index], 1));
+    }
+    samples.addValue(start + size - 1, SourceLabels.LAST);
+    return start + size;
   }
 }

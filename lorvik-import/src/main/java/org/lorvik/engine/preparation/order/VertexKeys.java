@@ -3,34 +3,47 @@ package org.lorvik.engine.preparation.order;
 import org.lorvik.formats.generator.SplitMix;
 
 /**
- * Until the vertices are numbered, two 40-bit hashes stand for an id. The smallest <i>priority</i>
- * wins every choice, so the chosen ones are small. A <i>key</i> is a bijection of it that is
- * uniform again, and whose top bits are its <i>bucket</i>. Ids with equal hashes share a partition.
+ * A <i>label</i> is a hash that stands for a vertex, or for the cluster that is named after it. The
+ * smallest label wins every choice, so the chosen ones are small. A <i>key</i> is a bijection of a
+ * label that is uniform again, and tasks own ranges of keys. A collision only costs locality.
  */
 final class VertexKeys {
-  static final int BIT_COUNT = 40;
-
-  /** Marks an unused entry, and exceeds every priority. */
-  static final long NONE = Long.MAX_VALUE;
-
-  private static final long MASK = (1L << BIT_COUNT) - 1;
-  private static final long ODD_MULTIPLIER = 0x9e3779b97fL;
+  static final int BIT_COUNT = 36;
+  static final long MASK = (1L << BIT_COUNT) - 1;
+  private static final long ODD_MULTIPLIER = 0x9e3779b97L;
 
   private VertexKeys() {}
 
-  static long getPriority(long id) {
-    return SplitMix.mixBits(~id) >>> (Long.SIZE - BIT_COUNT);
+  /** A bijection. */
+  static long hashId(long id) {
+    return SplitMix.mixBits(~id);
   }
 
-  static long getKey(long priority) {
-    return priority * ODD_MULTIPLIER & MASK;
+  static long getLabel(long id) {
+    return hashId(id) >>> (Long.SIZE - BIT_COUNT);
   }
 
-  static int getBucket(long key, int bucketBits) {
-    return (int) (key >>> (BIT_COUNT - bucketBits));
+  static long getKey(long label) {
+    return label * ODD_MULTIPLIER & MASK;
   }
 
-  static long getFirstKey(int bucket, int bucketBits) {
-    return (long) bucket << (BIT_COUNT - bucketBits);
+  /** Returns the first key of one of {@code rangeCount} equal ranges. */
+  static long getFirstKey(long range, long rangeCount) {
+    return (long) ((double) range / (double) rangeCount * (double) (MASK + 1));
+  }
+
+  /** Returns whether {@code hash} is in a fraction of all hashes, which {@link #getLimit} gives. */
+  static boolean isSampled(long hash, long limit) {
+    return hash * SplitMix.INCREMENT >>> 2 < limit;
+  }
+
+  /** Returns the limit that selects about {@code sampleCount} of {@code itemCount} hashes. */
+  static long getLimit(long sampleCount, long itemCount) {
+    return (long) (Math.min(1, (double) sampleCount / (double) (itemCount + 1)) * 0x1p62);
+  }
+
+  /** Returns the number of hashes that one sampled hash stands for. */
+  static double getSampleWeight(long limit) {
+    return 0x1p62 / (double) limit;
   }
 }

@@ -10,7 +10,7 @@ import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 
 /** A stable radix sort of off-heap words, which works on heap arrays that fit in the L2 cache. */
-final class WordSort implements AutoCloseable {
+public final class WordSort implements AutoCloseable {
   private static final int MAX_DIGIT_BITS = 11;
   private static final int MAX_TOP_DIGIT_BITS = 7;
   private static final int MAX_CHUNK_COUNT = 1 << 16;
@@ -24,7 +24,7 @@ final class WordSort implements AutoCloseable {
   private long resultAddress;
   private int firstBit;
 
-  WordSort(BufferManager manager) {
+  public WordSort(BufferManager manager) {
     this.manager = manager;
     scratch = manager.allocateBuffer(0);
   }
@@ -52,7 +52,7 @@ final class WordSort implements AutoCloseable {
    * Passes the words through {@code conversion}, and sorts the results by their bits from {@code
    * newFirstBit} up to {@code endBit}.
    */
-  void sortWords(
+  public void sortWords(
       NativeBuffer words,
       int count,
       int newFirstBit,

@@ -1,0 +1,259 @@
+package org.lorvik.engine.preparation.order;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.lorvik.engine.memory.BufferManager;
+import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RecordBatch;
+import org.lorvik.engine.preparation.sort.RecordSink;
+import org.lorvik.engine.proto.ClusteringState;
+import org.lorvik.engine.proto.RunKind;
+import org.lorvik.formats.generator.SplitMix;
+
+/**
+ * The labels in the samples of a task's sources. Each source has consecutive <i>entries</i>: a
+ * distinct label, how many sampled vertices have it, and a flag in the last one. The first label is
+ * the source's own. Between two steps, a label's slot in a {@link LinkTable} replaces it.
+ */
+final class SourceLabels {
+  static final long LAST = 1;
+  private static final int COUNT_BITS = 4;
+  private static final int LABEL_SHIFT = COUNT_BITS + 1;
+  private static final int TAG_MASK = (1 << LABEL_SHIFT) - 1;
+
+  private final LongArray entries;
+  private final LongArray sortKeys;
+  private final LongArray responses;
+
+  /** Empty unless the responses come from a merge. */
+  private final LongArray paths;
+
+  // The entries of a batch of slots, after those of a source that the previous batch left open.
+  private final long[] labels = new long[RecordBatch.CAPACITY + NeighborSample.MAX_SIZE];
+  private final long[] slots = new long[labels.length];
+  private final int[] ends = new int[RecordBatch.CAPACITY];
+  private int pendingCount;
+  private int sourceCount;
+  private int entryCount;
+
+  /** Receives all sources after their vote. It may close the arrays. */
+  interface VoteSink {
+    void addVotes(LongArray entries, LongArray sortKeys) throws IOException;
+  }
+
+  private SourceLabels(
+      LongArray entries, LongArray sortKeys, LongArray responses, LongArray paths) {
+    this.entries = entries;
+    this.sortKeys = sortKeys;
+    this.responses = responses;
+    this.paths = paths;
+  }
+
+  static long createEntry(long label, int count) {
+    return (label << COUNT_BITS | count) << 1;
+  }
+
+  /** Votes, and links the new labels for a merge. */
+  static void linkClusters(ClusteringTask task) throws IOException {
+    applyResponses(
+        task, (entries, sortKeys) -> writeRequests(task, entries, sortKeys, /* isMerging= */ true));
+  }
+
+  /** Votes for the last time, and completes the sort keys. */
+  static void orderSources(ClusteringTask task) throws IOException {
+    applyResponses(
+        task,
+        (entries, sortKeys) -> {
+          for (int source = 0, start = 0; source < sortKeys.getLength(); source++) {
+            long label = entries.getValue(start) >>> LABEL_SHIFT;
+            sortKeys.setValue(source, SortKeys.completeKey(sortKeys.getValue(source), label));
+            start = findSourceEnd(entries, start);
+          }
+          RowRouting.sendSortKeys(task, sortKeys);
+        });
+  }
+
+  /**
+   * Links each label to its source's own. A merge also has the reverse links, and none from a label
+   * to itself. Stores the slots and the sort keys, and closes both arrays.
+   */
+  static void writeRequests(
+      ClusteringTask task, LongArray entries, LongArray sortKeys, boolean isMerging)
+      throws IOException {
+    task.writeOwnRun(RunKind.SORT_KEYS, sortKeys::scanRecords);
+    task.getResult().addEntryCounts(entries.getLength());
+    try (LinkTable links = new LinkTable(task.getBufferManager())) {
+      links.reserveLinks(
+          isMerging ? 2L * entries.getLength() - sortKeys.getLength() : entries.getLength());
+      for (int source = 0, start = 0; source < sortKeys.getLength(); source++) {
+        start = addLinks(entries, start, sortKeys.getValue(source), isMerging, links);
+      }
+      entries.close();
+      sortKeys.close();
+      long[] linkCount = {0};
+      task.writeRun(
+          RunKind.REQUESTS,
+          sink ->
+              links.scanLinks(
+                  VertexKeys.MASK + 1,
+                  batch -> {
+                    linkCount[0] += batch.count;
+                    Arrays.fill(batch.weights, task.getIndex());
+                    sink.addBatch(batch);
+                  }));
+      task.getResult().addSlotCounts(links.getSlotCount()).addLinkCounts(linkCount[0]);
+      task.writeOwnRun(RunKind.SLOTS, sink -> scanSlots(links, sink));
+    }
+  }
+
+  private static int findSourceEnd(LongArray entries, int start) {
+    int last = start;
+    while ((entries.getValue(last) & LAST) == 0) {
+      last++;
+    }
+    return last + 1;
+  }
+
+  /** Adds the links of the source whose first entry is at {@code start}, and returns its end. */
+  private static int addLinks(
+      LongArray entries, int start, long sortKey, boolean isMerging, LinkTable links) {
+    int level = LinkTable.chooseLevel(SplitMix.mixBits(sortKey));
+    long entry = entries.getValue(start);
+    long ownKey = VertexKeys.getKey(entry >>> LABEL_SHIFT);
+    long ownLink = LinkTable.createLink(entry >>> LABEL_SHIFT, level);
+    links.addLink(ownKey, isMerging ? 0 : ownLink, (int) entry & TAG_MASK);
+    int end = start + 1;
+    while ((entry & LAST) == 0) {
+      entry = entries.getValue(end++);
+      long label = entry >>> LABEL_SHIFT;
+      links.addLink(VertexKeys.getKey(label), ownLink, (int) entry & TAG_MASK);
+      if (isMerging) {
+        links.addLink(ownKey, LinkTable.createLink(label, level), 0);
+      }
+    }
+    return end;
+  }
+
+  /** Scans the entries, which are the links with a tag. */
+  private static void scanSlots(LinkTable links, BatchSink sink) throws IOException {
+    RecordBatch batch = new RecordBatch();
+    Arrays.fill(batch.weights, RecordSink.UNIT_WEIGHT);
+    for (int first = 0; first < links.getCount(); first += RecordBatch.CAPACITY) {
+      appendSlots(links, first, Math.min(links.getCount(), first + RecordBatch.CAPACITY), batch);
+      batch.flushRecords(sink);
+    }
+  }
+
+  private static void appendSlots(LinkTable links, int start, int end, RecordBatch batch) {
+    int count = 0;
+    for (int index = start; index < end; index++) {
+      long slotAndTag = links.getSlotAndTag(index);
+      long tag = slotAndTag & TAG_MASK;
+      batch.values[count] = slotAndTag >>> LinkTable.TAG_BITS << LABEL_SHIFT | tag;
+      count += (int) (-tag >>> 63);
+    }
+    batch.count = count;
+  }
+
+  /** Replaces each label by its response, and gives each source its most frequent label. */
+  private static void applyResponses(ClusteringTask task, VoteSink sink) throws IOException {
+    ClusteringState state = task.getState();
+    BufferManager manager = task.getBufferManager();
+    int slotCount = state.getSlotCounts(task.getIndex());
+    try (LongArray entries = new LongArray(manager, state.getEntryCounts(task.getIndex()));
+        LongArray sortKeys = new LongArray(manager, state.getSourceCounts(task.getIndex()))) {
+      task.readOwnRecords(RunKind.SORT_KEYS, sortKeys.createAppender());
+      try (LongArray responses = new LongArray(manager, slotCount);
+          LongArray paths = new LongArray(manager, state.getMergeCount() > 0 ? slotCount : 0)) {
+        readResponses(task, responses, paths);
+        SourceLabels sources = new SourceLabels(entries, sortKeys, responses, paths);
+        task.readOwnRecords(RunKind.SLOTS, sources::addSlots);
+        entries.truncateLength(sources.entryCount);
+      }
+      sink.addVotes(entries, sortKeys);
+    }
+  }
+
+  /** The responses have the order of the slots, so they need no keys. */
+  private static void readResponses(ClusteringTask task, LongArray responses, LongArray paths)
+      throws IOException {
+    int[] slot = {0};
+    task.readRecords(
+        RunKind.RESPONSES,
+        task.getIndex(),
+        task.getIndex() + 1,
+        batch -> {
+          responses.setValues(slot[0], batch.values, 0, batch.count);
+          if (paths.getLength() > 0) {
+            paths.setValues(slot[0], batch.weights, 0, batch.count);
+          }
+          slot[0] += batch.count;
+        });
+    if (slot[0] != responses.getLength()) {
+      throw new IllegalStateException(
+          "task %d received %d responses, expected %d"
+              .formatted(task.getIndex(), slot[0], responses.getLength()));
+    }
+  }
+
+  private void addSlots(RecordBatch batch) {
+    int endCount = gatherLabels(batch);
+    int start = 0;
+    for (int source = 0; source < endCount; start = ends[source++]) {
+      voteForLabel(start, ends[source]);
+    }
+    pendingCount += batch.count - start;
+    System.arraycopy(labels, start, labels, 0, pendingCount);
+    System.arraycopy(slots, start, slots, 0, pendingCount);
+  }
+
+  /** Appends the batch's slots and their labels, and returns how many sources end in it. */
+  private int gatherLabels(RecordBatch batch) {
+    int endCount = 0;
+    for (int index = 0; index < batch.count; index++) {
+      long entry = batch.values[index];
+      slots[pendingCount + index] = entry;
+      labels[pendingCount + index] = responses.getValue((int) (entry >>> LABEL_SHIFT));
+      ends[endCount] = pendingCount + index + 1;
+      endCount += (int) (entry & LAST);
+    }
+    return endCount;
+  }
+
+  /** Appends a source's distinct labels. The smallest wins a tie. */
+  private void voteForLabel(int start, int end) {
+    int firstEntry = entryCount;
+    int nextEntry = firstEntry;
+    long bestScore = 0;
+    // Each pass counts one label, and visits the remaining ones through a bit mask.
+    for (int remaining = (1 << (end - start)) - 1; remaining != 0; nextEntry++) {
+      int first = start + Integer.numberOfTrailingZeros(remaining);
+      long label = labels[first];
+      int count = 0;
+      for (int index = start; index < end; index++) {
+        int isEqual = (int) ((labels[index] ^ label) - 1 >>> 63);
+        count += ((int) slots[index] & TAG_MASK) >>> 1 & -isEqual;
+        remaining &= ~(isEqual << (index - start));
+      }
+      entries.setValue(nextEntry, createEntry(label, count));
+      long score = (long) count << VertexKeys.BIT_COUNT | (VertexKeys.MASK - label);
+      bestScore =
+          Math.max(
+              bestScore,
+              (score << Byte.SIZE | (first - start)) << Byte.SIZE | (nextEntry - firstEntry));
+    }
+    int bestEntry = firstEntry + (byte) bestScore;
+    long entry = entries.getValue(bestEntry);
+    entries.setValue(bestEntry, entries.getValue(firstEntry));
+    entries.setValue(firstEntry, entry);
+    entries.addValue(nextEntry - 1, LAST);
+    entryCount = nextEntry;
+    if (paths.getLength() > 0) {
+      long path =
+          paths.getValue((int) (slots[start + (byte) (bestScore >>> Byte.SIZE)] >>> LABEL_SHIFT));
+      sortKeys.setValue(
+          sourceCount, ClusterMerging.prependPath(sortKeys.getValue(sourceCount), path));
+    }
+    sourceCount++;
+  }
+}
