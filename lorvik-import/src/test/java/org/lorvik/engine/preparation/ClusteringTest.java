@@ -98,7 +98,7 @@ class ClusteringTest {
 
     assertThat(cluster.readSections(prepareGraph(cluster, input, VERTEX_ORDER_CLUSTERED)))
         .isEqualTo(expected);
-    assertThat(stageNames).containsSequence("merge runs", "vote for partitions");
+    assertThat(stageNames).containsSequence("merge runs", "place vertices");
   }
 
   @Test

@@ -39,9 +39,7 @@ public final class ChunkStage implements PreparationStage {
       BatchSink edgeSink = votes == null ? chunks : Clustering.createRowDecoder(task, chunks);
       task.forEachItem(
           partition -> {
-            if (votes != null) {
-              votes.startPartition(partition);
-            }
+            chunks.startPartition(partition);
             edges.readBatches(partition, edgeSink);
             vertices.readBatches(partition, chunks::addVertexBatch);
           });

@@ -44,7 +44,10 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
   private final long[] groupSources = new long[RecordBatch.CAPACITY];
   private final RecordBatch newIds = new RecordBatch();
 
-  /** Keeps the compiler from removing the loads that prefetch the slots. */
+  /** A slot with a smaller number counts as free. */
+private int minCachedNumber;
+
+/** Keeps the compiler from removing the loads that prefetch the slots. */
   long prefetchedBits;
 
   IdChunkBuilder(
@@ -68,18 +71,23 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
             Math.clamp(task.getMemoryBytes(votes == null ? 11 : 7), MIN_SORT_BYTES, usefulBytes));
   }
 
+  void startPartition(int partition) {
+    if (votes != null) {
+      votes.startPartition(partition);
+      minCachedNumber = ids.getCount();
+    }
+  }
+
   /** Adds records (source id, target id). */
   @Override
   public void addBatch(RecordBatch batch) throws IOException {
     finishChunkIfFull(2 * batch.count);
-    if (votes != null) {
-      votes.prepareVotes(batch);
-    }
-    convertIdsToNumbers(groupSources, groupKeys(batch.keys, batch.count));
+    int groupCount = groupKeys(batch.keys, batch.count);
+    convertIdsToNumbers(groupSources, groupCount);
     expandGroups(batch.keys, batch.count);
     convertIdsToNumbers(batch.values, batch.count);
     if (votes != null) {
-      votes.castVotes(batch, ids.getCount());
+      votes.addEdges(groupSources, groupCount, ids.getCount());
     }
     chunks.addBatch(batch);
   }
@@ -88,6 +96,7 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
   void addVertexBatch(RecordBatch batch) throws IOException {
     finishChunkIfFull(batch.count);
     convertIdsToNumbers(batch.keys, batch.count);
+if (votes != null) { votes.addVertices(ids.getCount()); }
   }
 
   /** Adds the chunk, unless it is empty, to the task's result. */
@@ -105,6 +114,7 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
       result.addIdRuns(distinctIds.commitRun());
     }
     ids.clearRecords();
+minCachedNumber = 0;
     Arrays.fill(slots, -1);
   }
 
@@ -208,7 +218,7 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
       long id = column[index];
       int slot = slotIndexes[index];
       long cachedNumber = table[slot + 1];
-      long missMask = -countDifference(table[slot], id) | cachedNumber >> 63;
+      long missMask = -countDifference(table[slot], id) | (cachedNumber - minNumber) >> 63;
       long number = cachedNumber ^ ((cachedNumber ^ (firstNumber + newCount)) & missMask);
       newKeys[newCount] = id;
       newCount -= (int) missMask;

@@ -10,15 +10,14 @@ import org.lorvik.engine.proto.SortedRun;
 /**
  * The steps that merge clusters, which they name by their keys. A cluster's <i>parent</i> is the
  * cluster to which it has the most links. It merges into its <i>root</i>: the ancestor that it
- * reaches within three hops, or the smaller of two clusters that are each other's parents. The
- * root's key is its next label.
+ * reaches within three hops, or the one with the smaller label of two clusters that are each other's parents.
  *
  * <p>A <i>path</i> has a code for each cluster on the way, the one nearest to the root in the top
  * bits. Each code starts with a 1. Sorting by path therefore keeps every subtree together.
  */
 final class ClusterMerging {
   /** The number of hops after the first. */
-  static final int FOLLOW_COUNT = 2;
+  static final int FOLLOW_COUNT = Integer.getInteger("follow",2);
 
   private static final int CODE_BITS = 12;
   private static final int PATH_BITS = (FOLLOW_COUNT + 1) * CODE_BITS;
@@ -107,7 +106,7 @@ final class ClusterMerging {
                       paths.prefetchKeys(batch.values, batch.count);
                       for (int index = 0; index < batch.count; index++) {
                         long cluster = batch.values[index];
-                        batch.values[index] = roots.getOrDefault(cluster, cluster);
+                        batch.values[index] = VertexKeys.getLabel(roots.getOrDefault(cluster, cluster));
                         batch.weights[index] = paths.getOrDefault(cluster, 0) & PATH_MASK;
                       }
                       sink.addBatch(batch);
@@ -136,7 +135,7 @@ final class ClusterMerging {
     }
     // A collision of two codes only ends a path early.
     boolean isCycle = (extendPath(0, parent) ^ path) >>> (PATH_BITS - CODE_BITS) == 0;
-    if (ancestor < parent && (isCycle || isLastHop)) {
+    if (VertexKeys.getLabel(ancestor) < VertexKeys.getLabel(parent) && (isCycle || isLastHop)) {
       batch.weights[index] = path | COMPLETE;
     } else {
       batch.keys[index] = parent;

@@ -33,7 +33,7 @@ public final class Clustering {
   private static final int MAX_MERGE_COUNT = 5;
 
   /** Another merge follows one whose links to parents exceed one in this many edges. */
-  private static final int EDGES_PER_MERGED_LINK = 20;
+  private static final int EDGES_PER_MERGED_LINK = Integer.getInteger("th",20);
 
   private Clustering() {}
 

@@ -24,7 +24,7 @@ final class LinkTable implements AutoCloseable {
   static final int TAG_MASK = (1 << TAG_BITS) - 1;
   private static final int INDEX_BITS = Long.SIZE - VertexKeys.BIT_COUNT;
   private static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
-  private static final int MIN_KEPT_COUNT = 32;
+  private static final int MIN_KEPT_COUNT = Integer.getInteger("kept",32);
 
   /** A key's offset from the first key, followed by the index of its entry. */
   private final LongArray words;
@@ -34,7 +34,8 @@ final class LinkTable implements AutoCloseable {
 
   private final WordSort sort;
   private final RecordBatch batch = new RecordBatch();
-  private long firstKey;
+  private final long[] gatheredEntries = new long[RecordBatch.CAPACITY];
+ private long firstKey;
   private int count;
   private long previousOffset;
   private int slotCount;
@@ -138,9 +139,12 @@ final class LinkTable implements AutoCloseable {
 
   private int findMinLevel(int start, int end) {
     int[] countsByLevel = new int[MAX_LEVEL + 1];
-    for (int position = start; position < end; position++) {
-      long entry = entries.getValue((int) words.getValue(position) & INDEX_MASK);
-      countsByLevel[(int) (entry >>> TAG_BITS) & MAX_LEVEL]++;
+    for (int first = start; first < end; first += RecordBatch.CAPACITY) {
+      int length = Math.min(end - first, RecordBatch.CAPACITY);
+      gatherEntries(first, length);
+      for (int index = 0; index < length; index++) {
+        countsByLevel[(int) (gatheredEntries[index] >>> TAG_BITS) & MAX_LEVEL]++;
+      }
     }
     int level = MAX_LEVEL;
     for (int keptCount = countsByLevel[level]; level > 1 && keptCount < MIN_KEPT_COUNT; ) {
@@ -152,6 +156,7 @@ final class LinkTable implements AutoCloseable {
   private void scanRange(int start, int end, int minLevel, BatchSink sink) throws IOException {
     for (int first = start, next; first < end; first = next) {
       next = Math.min(end, first + RecordBatch.CAPACITY - batch.count);
+gatherEntries(first, next - first);
       appendLinks(first, next, minLevel);
       if (batch.count > RecordBatch.CAPACITY * 7 / 8) {
         batch.flushRecords(sink);
@@ -159,7 +164,14 @@ final class LinkTable implements AutoCloseable {
     }
   }
 
-  /** These accesses miss the cache, and overlap only in a loop without unpredictable branches. */
+  /** These loads miss the cache, and overlap only in a loop without other work. */
+  private void gatherEntries(int first, int length) {
+    for (int index = 0; index < length; index++) {
+      gatheredEntries[index] = entries.getValue((int) words.getValue(first + index) & INDEX_MASK);
+    }
+  }
+
+
   private void appendLinks(int start, int end, int minLevel) {
     int recordCount = batch.count;
     long previous = previousOffset;
@@ -170,7 +182,7 @@ final class LinkTable implements AutoCloseable {
       long isFirst = (previous - offset) >>> 63;
       previous = offset;
       slot += isFirst;
-      long entry = entries.getValue((int) word & INDEX_MASK);
+      long entry = gatheredEntries[position - start];
       entries.setValue((int) word & INDEX_MASK, slot << TAG_BITS | (entry & TAG_MASK));
       long link = entry >>> TAG_BITS;
       long isKept = (minLevel - 1 - (link & MAX_LEVEL)) >>> 63;

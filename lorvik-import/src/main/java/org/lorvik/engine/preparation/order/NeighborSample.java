@@ -1,18 +1,17 @@
 package org.lorvik.engine.preparation.order;
 
-import java.util.Arrays;
-
 /**
- * The smallest distinct labels among some vertices: at least {@link #MIN_SIZE} if there are as
- * many, and more for a long row. The sample of a union is the sample of its parts' samples.
+ * A sample of a set of labels. The labels' low bits divide them into bins, and the sample has the
+ * smallest of the bins' minima: {@link #MIN_SIZE} if there are as many, and more for a large set.
+ * The sample of a union is the sample of its parts' samples.
  */
 final class NeighborSample {
   static final int MAX_SIZE = 8;
-  private static final int MIN_SIZE = 5;
-  private static final long EXTRA_LABEL_LIMIT = VertexKeys.MASK / 6;
+  private static final int MIN_SIZE = Integer.getInteger("kmin",5);
+  private static final long EXTRA_LABEL_LIMIT = VertexKeys.MASK / Integer.getInteger("thr",6);
   private static final long NO_LABEL = Long.MAX_VALUE;
 
-  /** Ascending, and then {@link #NO_LABEL}. */
+  /** The minimum of each bin, until {@link #selectLabels} sorts them. */
   final long[] labels = new long[MAX_SIZE];
 
   NeighborSample() {
@@ -20,26 +19,48 @@ final class NeighborSample {
   }
 
   void clearLabels() {
-    Arrays.fill(labels, NO_LABEL);
-  }
-
-  /** Inserts {@code label} without a branch, because comparisons of hashes are unpredictable. */
-  void addLabel(long label) {
-    long[] sample = labels;
-    long carried = label;
-    for (int index = 0; index < MAX_SIZE; index++) {
-      long present = sample[index];
-      sample[index] = Math.min(present, carried);
-      // A duplicate becomes NO_LABEL.
-      carried = Math.max(present, carried) | ((present ^ carried) - 1 >> 63) >>> 1;
+    for (int bin = 0; bin < MAX_SIZE; bin++) {
+      labels[bin] = NO_LABEL;
     }
   }
 
-  int getSize() {
+  void addLabel(long label) {
+    int bin = (int) label & (MAX_SIZE - 1);
+    labels[bin] = Math.min(labels[bin], label);
+  }
+
+  /** Moves the sample to the front of the labels, in ascending order, and returns its size. */
+  int selectLabels() {
+    // A sorting network has no unpredictable branches.
+    sortFour(0);
+    sortFour(4);
+    sortPair(0, 4);
+    sortPair(1, 5);
+    sortPair(2, 6);
+    sortPair(3, 7);
+    sortPair(2, 4);
+    sortPair(3, 5);
+    sortPair(1, 2);
+    sortPair(3, 4);
+    sortPair(5, 6);
     int size = 0;
     for (int index = 0; index < MAX_SIZE; index++) {
       size += (int) ((labels[index] - (index < MIN_SIZE ? NO_LABEL : EXTRA_LABEL_LIMIT)) >>> 63);
     }
     return size;
+  }
+
+  private void sortFour(int first) {
+    sortPair(first, first + 1);
+    sortPair(first + 2, first + 3);
+    sortPair(first, first + 2);
+    sortPair(first + 1, first + 3);
+    sortPair(first + 1, first + 2);
+  }
+
+  private void sortPair(int left, int right) {
+    long min = Math.min(labels[left], labels[right]);
+    labels[right] = Math.max(labels[left], labels[right]);
+    labels[left] = min;
   }
 }

@@ -77,7 +77,7 @@ final class NeighborSampling implements BatchSink {
 
   private static void convertIdsToLabels(long[] column, int count) {
     for (int index = 0; index < count; index++) {
-      column[index] = VertexKeys.getLabel(column[index]);
+      column[index] = VertexKeys.createLabel(column[index]);
     }
   }
 
@@ -92,7 +92,7 @@ final class NeighborSampling implements BatchSink {
   }
 
   private void finishRow() throws IOException {
-    int size = sample.getSize();
+    int size = sample.selectLabels();
     for (int index = 0; index < size; index++) {
       records.addRecord(source, sample.labels[index], run, sink);
     }

@@ -12,8 +12,8 @@ import org.lorvik.formats.generator.SplitMix;
 
 /**
  * Gives each of a chunk's ids a <i>vote</i>: a priority and a partition. The smallest vote of all
- * chunks wins. A source has the priority 0, and a vertex without out-edges so follows a random
- * in-neighbor, whatever the duplicates among the edges.
+ * chunks wins. A source has the priority 0, and a vertex without out-edges so joins a random one of
+ * the partitions with an edge to it. No two partitions may share a number of the chunk.
  */
 public final class PartitionVotes implements AutoCloseable {
   private static final int PARTITION_BITS = 20;
@@ -25,9 +25,16 @@ public final class PartitionVotes implements AutoCloseable {
 
   private static final long NO_VOTE = (long) MAX_PRIORITY << PARTITION_BITS;
 
+  // The uses of a number.
+  private static final long SOURCE = 1L << 2 * PARTITION_BITS;
+  private static final long TARGET = 2 * SOURCE;
+  private static final long NO_EDGE = 0;
+
   private final Set<Integer> emptyPartitions;
-  private final LongArray votesByNumber;
-  private final long[] targetVotes = new long[RecordBatch.CAPACITY];
+
+  /** For each number: its use, its partition's {@link #emptyCount}, and its partition. */
+  private final LongArray usesByNumber;
+
   private int numberCount;
   private int partition;
 
@@ -36,7 +43,7 @@ public final class PartitionVotes implements AutoCloseable {
 
   public PartitionVotes(BufferManager manager, ClusteringState state) {
     emptyPartitions = Set.copyOf(state.getEmptyPartitionsList());
-    votesByNumber = new LongArray(manager, 0);
+    usesByNumber = new LongArray(manager, 0);
   }
 
   /** Returns the amount that makes the values of a chunk's run of ids name their chunk. */
@@ -68,33 +75,24 @@ public final class PartitionVotes implements AutoCloseable {
     }
   }
 
-  /** Computes the votes for the targets of records (source id, target id). */
-  public void prepareVotes(RecordBatch edges) {
-    long[] sources = edges.keys;
-    long[] targets = edges.values;
-    for (int index = 0; index < edges.count; index++) {
-      long targetHash = VertexKeys.hashId(targets[index]);
-      long edgeHash = (targetHash ^ sources[index]) * SplitMix.INCREMENT;
-      long priority = 1 + ((edgeHash >>> Integer.SIZE) * (MAX_PRIORITY - 1) >>> Integer.SIZE);
-      targetVotes[index] =
-          priority << PARTITION_BITS
-              | (partition - ((targetHash >>> Integer.SIZE) * (emptyCount + 1) >>> Integer.SIZE));
+  /**
+   * Declares the new numbers below {@code newNumberCount} to be targets, and then the first {@code count} of {@code sources} to be sources.
+   */
+  public void addEdges(long[] sources, int count, int newNumberCount) {
+    addNumbers(newNumberCount, TARGET | (long) emptyCount << PARTITION_BITS | partition);
+    for (int index = 0; index < count; index++) {
+      usesByNumber.setValue((int) sources[index], SOURCE | partition);
     }
   }
 
-  /** Casts the prepared votes, once the edges' ids are numbers below {@code newNumberCount}. */
-  public void castVotes(RecordBatch edges, int newNumberCount) {
-    addNumbers(newNumberCount);
-    for (int index = 0; index < edges.count; index++) {
-      int target = (int) edges.values[index];
-      votesByNumber.setValue(target, Math.min(targetVotes[index], votesByNumber.getValue(target)));
-      votesByNumber.setValue((int) edges.keys[index], partition);
-    }
+  
+  /** Declares the new numbers below {@code newNumberCount} to have no edge. */
+  public void addVertices(int newNumberCount) {
+    addNumbers(newNumberCount, NO_EDGE);
   }
 
   /** Scans records (id, encoded vote) for sorted records (id, number), and starts a new chunk. */
   public void scanVotes(RecordBuffer ids, BatchSink sink) throws IOException {
-    addNumbers(ids.getCount());
     RecordBatch sorted = new RecordBatch();
     RecordBatch distinct = new RecordBatch();
     long id = ids.getKey(0);
@@ -102,7 +100,8 @@ public final class PartitionVotes implements AutoCloseable {
     for (int first = 0; first < ids.getCount(); first += RecordBatch.CAPACITY) {
       sorted.count = Math.min(RecordBatch.CAPACITY, ids.getCount() - first);
       ids.getRecords(first, sorted);
-      votesByNumber.gatherValues(sorted.values, sorted.count);
+      usesByNumber.gatherValues(sorted.values, sorted.count);
+ convertUsesToVotes(sorted);
       for (int index = 0; index < sorted.count; index++) {
         if (sorted.keys[index] != id) {
           distinct.addRecord(id, encodeVote(vote), RecordSink.UNIT_WEIGHT, sink);
@@ -119,7 +118,7 @@ public final class PartitionVotes implements AutoCloseable {
 
   @Override
   public void close() {
-    votesByNumber.close();
+    usesByNumber.close();
   }
 
   /** A chunk has few partitions, so they take few bits of a run if they come first. */
@@ -127,9 +126,22 @@ public final class PartitionVotes implements AutoCloseable {
     return (vote & PARTITION_MASK) << PRIORITY_BITS | vote >>> PARTITION_BITS;
   }
 
-  private void addNumbers(int newNumberCount) {
-    votesByNumber.reserveLength(newNumberCount);
-    votesByNumber.fillValues(numberCount, newNumberCount - numberCount, NO_VOTE);
+  private static void convertUsesToVotes(RecordBatch batch) {
+    for (int index = 0; index < batch.count; index++) {
+      long use = batch.values[index];
+      long partition = use & PARTITION_MASK;
+      long hash = SplitMix.mixBits(VertexKeys.hashId(batch.keys[index]) + partition);
+      long priority = 1 + ((hash >>> Integer.SIZE) * (MAX_PRIORITY - 1) >>> Integer.SIZE);
+      long choiceCount = (use >>> PARTITION_BITS & PARTITION_MASK) + 1;
+      long distance = Integer.toUnsignedLong((int) hash) * choiceCount >>> Integer.SIZE;
+      long vote = priority * (use / TARGET) << PARTITION_BITS | (partition - distance);
+      batch.values[index] = use == NO_EDGE ? NO_VOTE : vote;
+    }
+  }
+
+  private void addNumbers(int newNumberCount, long use) {
+    usesByNumber.reserveLength(newNumberCount);
+    usesByNumber.fillValues(numberCount, newNumberCount - numberCount, use);
     numberCount = newNumberCount;
   }
 }

@@ -122,7 +122,7 @@ final class SourceCollection implements AutoCloseable {
       reserveSources(newSource + 1);
       idHashes.setValue(source, idHash);
       sample.clearLabels();
-      sample.labels[0] = VertexKeys.getLabel(id);
+      sample.addLabel(VertexKeys.createLabel(id));
       if (VertexKeys.isSampled(idHash, sampleLimit)) {
         costSamples.addRecord(id, SAMPLED_SOURCE, RecordSink.UNIT_WEIGHT);
       }
@@ -153,7 +153,6 @@ final class SourceCollection implements AutoCloseable {
   private void writeRequests() throws IOException {
     int sourceCount = numbers.getSize();
     numbers.close();
-    costSamples.close();
     int labelCount = 0;
     for (int source = 0; source < sourceCount; source++) {
       labelCount = appendLabels(source, labelCount);
@@ -166,8 +165,8 @@ final class SourceCollection implements AutoCloseable {
 
   private int appendLabels(int source, int start) {
     samples.getValues(source * STRIDE, sample.labels, 0, STRIDE);
-    idHashes.setValue(source, SortKeys.createKey(idHashes.getValue(source), sample.labels[0]));
-    int size = sample.getSize();
+    int size = sample.selectLabels();
+idHashes.setValue(source, SortKeys.createKey(idHashes.getValue(source), sample.labels[0]));
     for (int index = 0; index < STRIDE; index++) {
       samples.setValue(start + index, SourceLabels.createEntry(sample.labels[index], 1));
     }

@@ -1,5 +1,6 @@
 package org.lorvik.engine.preparation.order;
 
+import java.math.BigInteger;
 import org.lorvik.formats.generator.SplitMix;
 
 /**
@@ -12,14 +13,16 @@ final class VertexKeys {
   static final long MASK = (1L << BIT_COUNT) - 1;
   private static final long ODD_MULTIPLIER = 0x9e3779b97L;
 
-  private VertexKeys() {}
+  private static final long INVERSE_MULTIPLIER = BigInteger.valueOf(ODD_MULTIPLIER).modInverse(BigInteger.valueOf(MASK + 1)).longValue();
+
+private VertexKeys() {}
 
   /** A bijection. */
   static long hashId(long id) {
     return SplitMix.mixBits(~id);
   }
 
-  static long getLabel(long id) {
+  static long createLabel(long id) {
     return hashId(id) >>> (Long.SIZE - BIT_COUNT);
   }
 
@@ -27,7 +30,9 @@ final class VertexKeys {
     return label * ODD_MULTIPLIER & MASK;
   }
 
-  /** Returns the first key of one of {@code rangeCount} equal ranges. */
+  static long getLabel(long key) { return key * INVERSE_MULTIPLIER & MASK; }
+
+/** Returns the first key of one of {@code rangeCount} equal ranges. */
   static long getFirstKey(long range, long rangeCount) {
     return (long) ((double) range / (double) rangeCount * (double) (MASK + 1));
   }
