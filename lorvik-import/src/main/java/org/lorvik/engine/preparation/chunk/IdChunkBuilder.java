@@ -45,9 +45,9 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
   private final RecordBatch newIds = new RecordBatch();
 
   /** A slot with a smaller number counts as free. */
-private int minCachedNumber;
+  private int minCachedNumber;
 
-/** Keeps the compiler from removing the loads that prefetch the slots. */
+  /** Keeps the compiler from removing the loads that prefetch the slots. */
   long prefetchedBits;
 
   IdChunkBuilder(
@@ -96,7 +96,9 @@ private int minCachedNumber;
   void addVertexBatch(RecordBatch batch) throws IOException {
     finishChunkIfFull(batch.count);
     convertIdsToNumbers(batch.keys, batch.count);
-if (votes != null) { votes.addVertices(ids.getCount()); }
+    if (votes != null) {
+      votes.addVertices(ids.getCount());
+    }
   }
 
   /** Adds the chunk, unless it is empty, to the task's result. */
@@ -114,7 +116,7 @@ if (votes != null) { votes.addVertices(ids.getCount()); }
       result.addIdRuns(distinctIds.commitRun());
     }
     ids.clearRecords();
-minCachedNumber = 0;
+    minCachedNumber = 0;
     Arrays.fill(slots, -1);
   }
 
@@ -218,7 +220,7 @@ minCachedNumber = 0;
       long id = column[index];
       int slot = slotIndexes[index];
       long cachedNumber = table[slot + 1];
-      long missMask = -countDifference(table[slot], id) | (cachedNumber - minNumber) >> 63;
+      long missMask = -countDifference(table[slot], id) | (cachedNumber - minCachedNumber) >> 63;
       long number = cachedNumber ^ ((cachedNumber ^ (firstNumber + newCount)) & missMask);
       newKeys[newCount] = id;
       newCount -= (int) missMask;

@@ -10,16 +10,17 @@ import org.lorvik.engine.proto.SortedRun;
 /**
  * The steps that merge clusters, which they name by their keys. A cluster's <i>parent</i> is the
  * cluster to which it has the most links. It merges into its <i>root</i>: the ancestor that it
- * reaches within three hops, or the one with the smaller label of two clusters that are each other's parents.
+ * reaches within three hops, or the one with the smaller label of two clusters that are each
+ * other's parents.
  *
  * <p>A <i>path</i> has a code for each cluster on the way, the one nearest to the root in the top
  * bits. Each code starts with a 1. Sorting by path therefore keeps every subtree together.
  */
 final class ClusterMerging {
   /** The number of hops after the first. */
-  static final int FOLLOW_COUNT = Integer.getInteger("follow",2);
+  static final int FOLLOW_COUNT = Integer.getInteger("follow", 2);
 
-  private static final int CODE_BITS = 12;
+  private static final int CODE_BITS = Integer.getInteger("code", 16);
   private static final int PATH_BITS = (FOLLOW_COUNT + 1) * CODE_BITS;
   private static final long PATH_MASK = (1L << PATH_BITS) - 1;
 
@@ -106,7 +107,8 @@ final class ClusterMerging {
                       paths.prefetchKeys(batch.values, batch.count);
                       for (int index = 0; index < batch.count; index++) {
                         long cluster = batch.values[index];
-                        batch.values[index] = VertexKeys.getLabel(roots.getOrDefault(cluster, cluster));
+                        batch.values[index] =
+                            VertexKeys.getLabel(roots.getOrDefault(cluster, cluster));
                         batch.weights[index] = paths.getOrDefault(cluster, 0) & PATH_MASK;
                       }
                       sink.addBatch(batch);
@@ -116,11 +118,11 @@ final class ClusterMerging {
   }
 
   /** A 0 terminates the path, and sorts a cluster's own sources before its descendants. */
-  static long prependPath(long sortKey, long path) {
+  static void prependPath(SortKeys sortKeys, int source, long path) {
     int codeCount =
         (PATH_BITS + CODE_BITS - 1 - Long.numberOfTrailingZeros(path | COMPLETE)) / CODE_BITS;
     int bitCount = codeCount * CODE_BITS + 1;
-    return SortKeys.prependBits(sortKey, path << 1 >>> (PATH_BITS + 1 - bitCount), bitCount);
+    sortKeys.prependBits(source, path << 1 >>> (PATH_BITS + 1 - bitCount), bitCount);
   }
 
   private static void readHops(ClusteringTask task, BatchSink sink) throws IOException {

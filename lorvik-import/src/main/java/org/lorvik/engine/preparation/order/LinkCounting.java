@@ -19,8 +19,7 @@ final class LinkCounting {
   private static final int MAX_PASS_COUNT = 1 << 16;
   private static final int BYTES_PER_LINK = 32;
 
-  /** Two neighbors of a key rarely share a counter. */
-  private static final int COUNTER_COUNT = 1 << 12;
+  private static final int SCORES_PER_NEIGHBOR = 8;
 
   /** The flag of a tag whose link is its requester's first for the key. */
   private static final int FIRST_LINK = 1;
@@ -36,8 +35,11 @@ final class LinkCounting {
   private final LinkTable links;
   private final LongArray responses;
   private final Responder responder;
-  private final int[] counters = new int[COUNTER_COUNT];
   private long[] neighbors = new long[RecordBatch.CAPACITY];
+
+  /** A hash table of a key's neighbors: a count followed by the complement of a label, or 0. */
+  private long[] scores = new long[SCORES_PER_NEIGHBOR * neighbors.length];
+
   private int neighborCount;
   private int slot;
   private long key = -1;
@@ -116,6 +118,7 @@ final class LinkCounting {
   private void addSortedLinks(RecordBatch batch) throws IOException {
     if (neighbors.length < neighborCount + batch.count) {
       neighbors = Arrays.copyOf(neighbors, 2 * neighbors.length);
+      scores = new long[SCORES_PER_NEIGHBOR * neighbors.length];
     }
     for (int index = 0; index < batch.count; index++) {
       if (batch.keys[index] != key) {
@@ -135,15 +138,10 @@ final class LinkCounting {
     }
     long bestScore = 0;
     for (int index = 0; index < neighborCount; index++) {
-      counters[getCounter(index)]++;
+      bestScore = Math.max(bestScore, countNeighbor(index));
     }
     for (int index = 0; index < neighborCount; index++) {
-      long count = counters[getCounter(index)];
-      bestScore =
-          Math.max(bestScore, count << VertexKeys.BIT_COUNT | (VertexKeys.MASK - neighbors[index]));
-    }
-    for (int index = 0; index < neighborCount; index++) {
-      counters[getCounter(index)] = 0;
+      scores[(int) neighbors[index]] = 0;
     }
     long linkCount = bestScore >>> VertexKeys.BIT_COUNT << (minLevel - 1);
     responses.setValue(
@@ -152,8 +150,17 @@ final class LinkCounting {
     key = -1;
   }
 
-  private int getCounter(int index) {
-    return (int) neighbors[index] & (COUNTER_COUNT - 1);
+  /** Returns a neighbor's new score, and replaces the neighbor by the position of that score. */
+  private long countNeighbor(int index) {
+    long complement = VertexKeys.MASK - neighbors[index];
+    int position = (int) complement & (scores.length - 1);
+    // One branch, which is rarely taken, tests for another neighbor's score.
+    while (Math.min(scores[position], (scores[position] ^ complement) & VertexKeys.MASK) != 0) {
+      position = (position + 1) & (scores.length - 1);
+    }
+    neighbors[index] = position;
+    scores[position] = (scores[position] | complement) + (1L << VertexKeys.BIT_COUNT);
+    return scores[position];
   }
 
   private void addResponses(CountingShuffle shuffle) throws IOException {

@@ -24,7 +24,7 @@ final class LinkTable implements AutoCloseable {
   static final int TAG_MASK = (1 << TAG_BITS) - 1;
   private static final int INDEX_BITS = Long.SIZE - VertexKeys.BIT_COUNT;
   private static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
-  private static final int MIN_KEPT_COUNT = Integer.getInteger("kept",32);
+  private static final int MIN_KEPT_COUNT = Integer.getInteger("kept", 256);
 
   /** A key's offset from the first key, followed by the index of its entry. */
   private final LongArray words;
@@ -35,7 +35,7 @@ final class LinkTable implements AutoCloseable {
   private final WordSort sort;
   private final RecordBatch batch = new RecordBatch();
   private final long[] gatheredEntries = new long[RecordBatch.CAPACITY];
- private long firstKey;
+  private long firstKey;
   private int count;
   private long previousOffset;
   private int slotCount;
@@ -156,7 +156,7 @@ final class LinkTable implements AutoCloseable {
   private void scanRange(int start, int end, int minLevel, BatchSink sink) throws IOException {
     for (int first = start, next; first < end; first = next) {
       next = Math.min(end, first + RecordBatch.CAPACITY - batch.count);
-gatherEntries(first, next - first);
+      gatherEntries(first, next - first);
       appendLinks(first, next, minLevel);
       if (batch.count > RecordBatch.CAPACITY * 7 / 8) {
         batch.flushRecords(sink);
@@ -170,7 +170,6 @@ gatherEntries(first, next - first);
       gatheredEntries[index] = entries.getValue((int) words.getValue(first + index) & INDEX_MASK);
     }
   }
-
 
   private void appendLinks(int start, int end, int minLevel) {
     int recordCount = batch.count;

@@ -1,14 +1,9 @@
 package org.lorvik.engine.preparation.order;
 
-import java.io.IOException;
-import java.util.Arrays;
 import java.util.Objects;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
-import org.lorvik.engine.preparation.sort.BatchSink;
-import org.lorvik.engine.preparation.sort.RecordBatch;
-import org.lorvik.engine.preparation.sort.RecordSink;
 
 /** An off-heap array of int64. */
 final class LongArray implements AutoCloseable {
@@ -109,27 +104,6 @@ final class LongArray implements AutoCloseable {
   void gatherValues(long[] column, int count) {
     for (int index = 0; index < count; index++) {
       column[index] = getValue((int) column[index]);
-    }
-  }
-
-  /** Returns a sink that stores the values of its records from the first element on. */
-  BatchSink createAppender() {
-    int[] position = {0};
-    return batch -> {
-      reserveLength(position[0] + batch.count);
-      setValues(position[0], batch.values, 0, batch.count);
-      position[0] += batch.count;
-    };
-  }
-
-  /** Scans the records (0, element). */
-  void scanRecords(BatchSink sink) throws IOException {
-    RecordBatch batch = new RecordBatch();
-    Arrays.fill(batch.weights, RecordSink.UNIT_WEIGHT);
-    for (int first = 0; first < length; first += RecordBatch.CAPACITY) {
-      batch.count = Math.min(RecordBatch.CAPACITY, length - first);
-      getValues(first, batch.values, 0, batch.count);
-      sink.addBatch(batch);
     }
   }
 

@@ -7,8 +7,8 @@ package org.lorvik.engine.preparation.order;
  */
 final class NeighborSample {
   static final int MAX_SIZE = 8;
-  private static final int MIN_SIZE = Integer.getInteger("kmin",5);
-  private static final long EXTRA_LABEL_LIMIT = VertexKeys.MASK / Integer.getInteger("thr",6);
+  private static final int MIN_SIZE = Integer.getInteger("kmin", 6);
+  private static final long EXTRA_LABEL_LIMIT = VertexKeys.MASK / Integer.getInteger("thr", 4);
   private static final long NO_LABEL = Long.MAX_VALUE;
 
   /** The minimum of each bin, until {@link #selectLabels} sorts them. */

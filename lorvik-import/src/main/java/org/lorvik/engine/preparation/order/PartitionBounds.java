@@ -1,19 +1,20 @@
 package org.lorvik.engine.preparation.order;
 
 import java.io.IOException;
+import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.proto.ClusteringState;
 
 /**
- * Cuts the sources, ordered by sort key and then by id, into partitions with equal sums of
- * out-edges and sources. A large cluster spans several partitions.
+ * Cuts the sources, ordered by sort key, into partitions with equal sums of out-edges and sources.
+ * A large cluster spans several partitions.
  */
 final class PartitionBounds {
   private static final long SAMPLES_PER_PARTITION = 64;
   private static final int MIN_SAMPLE_COUNT = 1 << 16;
   private static final int MAX_SAMPLE_COUNT = 1 << 22;
 
-  /** The sort key and the id of each partition's first source. */
+  /** The high and the low bits of the sort key of each partition's first source. */
   private final long[] bounds;
 
   PartitionBounds(ClusteringState state) {
@@ -28,36 +29,47 @@ final class PartitionBounds {
     return VertexKeys.getLimit(sampleCount, state.getEdgeCount());
   }
 
-  /** Sets the bounds to quantiles of {@code samples}, which are records (sort key, source id). */
+  /** Sets the bounds to quantiles of {@code samples}, which are records (high bits, low bits). */
   static void chooseBounds(RecordSorter samples, ClusteringState.Builder state) throws IOException {
     long sampleCount = samples.getRecordCount();
     long[] position = {0};
     samples.scanRecords(
-        (sortKey, id, _) -> {
+        (highBits, lowBits, _) -> {
           long partition = position[0]++ * state.getPartitionCount() / sampleCount;
           while (state.getFirstKeysCount() <= 2 * partition) {
-            state.addFirstKeys(sortKey).addFirstKeys(id);
+            state.addFirstKeys(highBits).addFirstKeys(lowBits);
           }
         });
     // A source with the edges of several partitions makes their bounds equal.
     for (int index = 2; index < state.getFirstKeysCount(); index += 2) {
-      if (state.getFirstKeys(index + 1) == state.getFirstKeys(index - 1)) {
+      if (state.getFirstKeys(index) == state.getFirstKeys(index - 2)
+          && state.getFirstKeys(index + 1) == state.getFirstKeys(index - 1)) {
         state.addEmptyPartitions(index / 2 - 1);
       }
     }
   }
 
-  /** Returns the last partition whose bound is at most the given source, or else 0. */
-  int findPartition(long sortKey, long id) {
-    int partition = 0;
-    for (int length = bounds.length / 2; length > 1; ) {
-      int half = length >>> 1;
-      int bound = 2 * (partition + half);
-      boolean isReached =
-          bounds[bound] == sortKey ? bounds[bound + 1] <= id : bounds[bound] < sortKey;
-      partition += isReached ? half : 0;
-      length -= half;
+  /**
+   * Replaces the key of each record (any key, high bits, low bits) by the last partition whose
+   * bound is at most that sort key, or else by 0.
+   */
+  void findPartitions(RecordBatch batch) {
+    batch.fillKeys(0, batch.count, 0);
+    // The binary searches advance together, so that their latencies overlap.
+    for (int length = bounds.length / 2; length > 1; length -= length >>> 1) {
+      advanceSearches(batch, length >>> 1);
     }
-    return partition;
+  }
+
+  private void advanceSearches(RecordBatch batch, int distance) {
+    for (int index = 0; index < batch.count; index++) {
+      int bound = 2 * ((int) batch.keys[index] + distance);
+      long highBits = batch.values[index];
+      int order =
+          bounds[bound] == highBits
+              ? Long.compare(batch.weights[index], bounds[bound + 1])
+              : Long.compare(highBits, bounds[bound]);
+      batch.keys[index] += distance & ~(order >> 31);
+    }
   }
 }

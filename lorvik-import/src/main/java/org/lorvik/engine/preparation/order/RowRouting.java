@@ -18,7 +18,7 @@ final class RowRouting implements AutoCloseable {
   private final RecordSorter loopVertices;
 
   /** By row of the current run. */
-  private final LongArray sortKeys;
+  private final LongArray partitions;
 
   private int rowCount;
   private long source;
@@ -30,22 +30,25 @@ final class RowRouting implements AutoCloseable {
     bounds = new PartitionBounds(task.getState());
     rows = new RowShuffle(context, task.getState().getPartitionCount(), isWeighted(context), 8);
     loopVertices = RecordSorter.createForShuffle(context, 1);
-    sortKeys = new LongArray(task.getBufferManager(), 0);
+    partitions = new LongArray(task.getBufferManager(), 0);
   }
 
   static boolean isWeighted(PreparationTask task) {
     return task.getState().getManifest().getProperties().getWeighted();
   }
 
-  /** Sends a record (run, sort key) for each row, and the samples for the partitions' bounds. */
-  static void sendSortKeys(ClusteringTask task, LongArray sortKeys) throws IOException {
+  /**
+   * Sends a record (run, high bits, low bits) for each row, and the samples for the partitions'
+   * bounds.
+   */
+  static void sendSortKeys(ClusteringTask task, SortKeys sortKeys) throws IOException {
     task.writeRun(
         RunKind.RESPONSES,
         sink ->
             task.readOwnRecords(
                 RunKind.ORIGINS,
                 batch -> {
-                  sortKeys.gatherValues(batch.values, batch.count);
+                  sortKeys.gatherKeys(batch);
                   sink.addBatch(batch);
                 }));
     task.shuffleRecords(
@@ -54,7 +57,7 @@ final class RowRouting implements AutoCloseable {
             task.readOwnRecords(
                 RunKind.COST_SAMPLES,
                 batch -> {
-                  sortKeys.gatherValues(batch.values, batch.count);
+                  sortKeys.gatherKeys(batch);
                   for (int index = 0; index < batch.count; index++) {
                     samples.addRecord(
                         batch.values[index], batch.weights[index], RecordSink.UNIT_WEIGHT);
@@ -73,7 +76,8 @@ final class RowRouting implements AutoCloseable {
         RowRouting routing = new RowRouting(task)) {
       context.forEachItem(
           run -> {
-            responses.readBatches(run, routing.sortKeys.createAppender());
+            routing.rowCount = 0;
+            responses.readBatches(run, routing::addSortKeys);
             routing.rowCount = 0;
             task.scanEdgeRun(
                 run,
@@ -95,7 +99,14 @@ final class RowRouting implements AutoCloseable {
   public void close() {
     rows.close();
     loopVertices.close();
-    sortKeys.close();
+    partitions.close();
+  }
+
+  private void addSortKeys(RecordBatch batch) {
+    bounds.findPartitions(batch);
+    partitions.reserveLength(rowCount + batch.count);
+    partitions.setValues(rowCount, batch.keys, 0, batch.count);
+    rowCount += batch.count;
   }
 
   private void dropSelfLoops(RecordBatch edges) throws IOException {
@@ -115,7 +126,7 @@ final class RowRouting implements AutoCloseable {
     for (int start = 0, end; start < edges.count; start = end) {
       if (rowCount == 0 || edges.keys[start] != source) {
         source = edges.keys[start];
-        partition = bounds.findPartition(sortKeys.getValue(rowCount++), source);
+        partition = (int) partitions.getValue(rowCount++);
       }
       end = edges.findKeyEnd(start, edges.count);
       rows.addRow(partition, edges, start, end);

@@ -25,7 +25,7 @@ final class SourceCollection implements AutoCloseable {
   private final LongArray idHashes;
   private final LongArray samples;
 
-  /** Records (source id, label) of the uniform sample. */
+  /** Records (source number, label) of the uniform sample. */
   private final RecordSorter costSamples;
 
   private final NeighborSample sample = new NeighborSample();
@@ -115,16 +115,15 @@ final class SourceCollection implements AutoCloseable {
 
   /** Returns the number of the row's source. */
   private int addRow(RecordBatch records, int start, int end, long idHash) throws IOException {
-    long id = records.keys[start];
     int newSource = numbers.getSize();
     int source = (int) numbers.putIfAbsent(idHash, newSource);
     if (source == newSource) {
       reserveSources(newSource + 1);
       idHashes.setValue(source, idHash);
       sample.clearLabels();
-      sample.addLabel(VertexKeys.createLabel(id));
+      sample.addLabel(VertexKeys.createLabel(records.keys[start]));
       if (VertexKeys.isSampled(idHash, sampleLimit)) {
-        costSamples.addRecord(id, SAMPLED_SOURCE, RecordSink.UNIT_WEIGHT);
+        costSamples.addRecord(source, SAMPLED_SOURCE, RecordSink.UNIT_WEIGHT);
       }
     } else {
       samples.getValues(source * STRIDE, sample.labels, 0, STRIDE);
@@ -132,41 +131,41 @@ final class SourceCollection implements AutoCloseable {
     for (int index = start; index < end; index++) {
       sample.addLabel(records.values[index] & VertexKeys.MASK);
       if (records.values[index] >= NeighborSampling.SAMPLED_EDGE) {
-        costSamples.addRecord(id, records.values[index], RecordSink.UNIT_WEIGHT);
+        costSamples.addRecord(source, records.values[index], RecordSink.UNIT_WEIGHT);
       }
     }
     samples.setValues(source * STRIDE, sample.labels, 0, STRIDE);
     return source;
   }
 
-  /** Scans a record (0, source number, source id) for each sampled edge and source. */
+  /** Scans a record (0, source number) for each sampled edge and source. */
   private void scanCostSamples(BatchSink sink) throws IOException {
     RecordBatch batch = new RecordBatch();
     (task.createEdgeFilter().dropsDuplicates ? costSamples.omitDuplicates() : costSamples)
-        .scanRecords(
-            (id, _, _) ->
-                batch.addRecord(0, numbers.getOrDefault(VertexKeys.hashId(id), 0), id, sink));
+        .scanRecords((source, _, _) -> batch.addRecord(0, source, RecordSink.UNIT_WEIGHT, sink));
     batch.flushRecords(sink);
   }
 
-  /** Turns the samples into {@link SourceLabels}, and the ids' hashes into sort keys. */
+  /** Turns the samples into {@link SourceLabels}. */
   private void writeRequests() throws IOException {
     int sourceCount = numbers.getSize();
-    numbers.close();
-    int labelCount = 0;
-    for (int source = 0; source < sourceCount; source++) {
-      labelCount = appendLabels(source, labelCount);
-    }
-    samples.truncateLength(labelCount);
-    idHashes.truncateLength(sourceCount);
     task.getResult().addSourceCounts(sourceCount);
-    SourceLabels.writeRequests(task, samples, idHashes, /* isMerging= */ false);
+    numbers.close();
+    try (SortKeys sortKeys = new SortKeys(task.getBufferManager(), sourceCount)) {
+      int labelCount = 0;
+      for (int source = 0; source < sourceCount; source++) {
+        labelCount = appendLabels(source, labelCount, sortKeys);
+      }
+      idHashes.close();
+      samples.truncateLength(labelCount);
+      SourceLabels.writeRequests(task, samples, sortKeys, /* isMerging= */ false);
+    }
   }
 
-  private int appendLabels(int source, int start) {
+  private int appendLabels(int source, int start, SortKeys sortKeys) {
     samples.getValues(source * STRIDE, sample.labels, 0, STRIDE);
     int size = sample.selectLabels();
-idHashes.setValue(source, SortKeys.createKey(idHashes.getValue(source), sample.labels[0]));
+    sortKeys.initializeKey(source, idHashes.getValue(source), sample.labels[0]);
     for (int index = 0; index < STRIDE; index++) {
       samples.setValue(start + index, SourceLabels.createEntry(sample.labels[index], 1));
     }

@@ -8,7 +8,6 @@ import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.proto.ClusteringState;
 import org.lorvik.engine.proto.RunKind;
-import org.lorvik.formats.generator.SplitMix;
 
 /**
  * The labels in the samples of a task's sources. Each source has consecutive <i>entries</i>: a
@@ -22,7 +21,7 @@ final class SourceLabels {
   private static final int TAG_MASK = (1 << LABEL_SHIFT) - 1;
 
   private final LongArray entries;
-  private final LongArray sortKeys;
+  private final SortKeys sortKeys;
   private final LongArray responses;
 
   /** Empty unless the responses come from a merge. */
@@ -33,16 +32,16 @@ final class SourceLabels {
   private final long[] slots = new long[labels.length];
   private final int[] ends = new int[RecordBatch.CAPACITY];
   private int pendingCount;
+
   private int sourceCount;
   private int entryCount;
 
   /** Receives all sources after their vote. It may close the arrays. */
   interface VoteSink {
-    void addVotes(LongArray entries, LongArray sortKeys) throws IOException;
+    void addVotes(LongArray entries, SortKeys sortKeys) throws IOException;
   }
 
-  private SourceLabels(
-      LongArray entries, LongArray sortKeys, LongArray responses, LongArray paths) {
+  private SourceLabels(LongArray entries, SortKeys sortKeys, LongArray responses, LongArray paths) {
     this.entries = entries;
     this.sortKeys = sortKeys;
     this.responses = responses;
@@ -64,9 +63,9 @@ final class SourceLabels {
     applyResponses(
         task,
         (entries, sortKeys) -> {
-          for (int source = 0, start = 0; source < sortKeys.getLength(); source++) {
+          for (int source = 0, start = 0; source < sortKeys.getCount(); source++) {
             long label = entries.getValue(start) >>> LABEL_SHIFT;
-            sortKeys.setValue(source, SortKeys.completeKey(sortKeys.getValue(source), label));
+            sortKeys.completeKey(source, label);
             start = findSourceEnd(entries, start);
           }
           RowRouting.sendSortKeys(task, sortKeys);
@@ -78,15 +77,15 @@ final class SourceLabels {
    * to itself. Stores the slots and the sort keys, and closes both arrays.
    */
   static void writeRequests(
-      ClusteringTask task, LongArray entries, LongArray sortKeys, boolean isMerging)
+      ClusteringTask task, LongArray entries, SortKeys sortKeys, boolean isMerging)
       throws IOException {
-    task.writeOwnRun(RunKind.SORT_KEYS, sortKeys::scanRecords);
+    sortKeys.writeKeys(task);
     task.getResult().addEntryCounts(entries.getLength());
     try (LinkTable links = new LinkTable(task.getBufferManager())) {
       links.reserveLinks(
-          isMerging ? 2L * entries.getLength() - sortKeys.getLength() : entries.getLength());
-      for (int source = 0, start = 0; source < sortKeys.getLength(); source++) {
-        start = addLinks(entries, start, sortKeys.getValue(source), isMerging, links);
+          isMerging ? 2L * entries.getLength() - sortKeys.getCount() : entries.getLength());
+      for (int source = 0, start = 0; source < sortKeys.getCount(); source++) {
+        start = addLinks(entries, start, sortKeys.hashKey(source), isMerging, links);
       }
       entries.close();
       sortKeys.close();
@@ -116,8 +115,8 @@ final class SourceLabels {
 
   /** Adds the links of the source whose first entry is at {@code start}, and returns its end. */
   private static int addLinks(
-      LongArray entries, int start, long sortKey, boolean isMerging, LinkTable links) {
-    int level = LinkTable.chooseLevel(SplitMix.mixBits(sortKey));
+      LongArray entries, int start, long sourceHash, boolean isMerging, LinkTable links) {
+    int level = LinkTable.chooseLevel(sourceHash);
     long entry = entries.getValue(start);
     long ownKey = VertexKeys.getKey(entry >>> LABEL_SHIFT);
     long ownLink = LinkTable.createLink(entry >>> LABEL_SHIFT, level);
@@ -161,12 +160,13 @@ final class SourceLabels {
     BufferManager manager = task.getBufferManager();
     int slotCount = state.getSlotCounts(task.getIndex());
     try (LongArray entries = new LongArray(manager, state.getEntryCounts(task.getIndex()));
-        LongArray sortKeys = new LongArray(manager, state.getSourceCounts(task.getIndex()))) {
-      task.readOwnRecords(RunKind.SORT_KEYS, sortKeys.createAppender());
+        SortKeys sortKeys = new SortKeys(manager, state.getSourceCounts(task.getIndex()))) {
+      sortKeys.readKeys(task);
       try (LongArray responses = new LongArray(manager, slotCount);
           LongArray paths = new LongArray(manager, state.getMergeCount() > 0 ? slotCount : 0)) {
         readResponses(task, responses, paths);
         SourceLabels sources = new SourceLabels(entries, sortKeys, responses, paths);
+
         task.readOwnRecords(RunKind.SLOTS, sources::addSlots);
         entries.truncateLength(sources.entryCount);
       }
@@ -251,8 +251,7 @@ final class SourceLabels {
     if (paths.getLength() > 0) {
       long path =
           paths.getValue((int) (slots[start + (byte) (bestScore >>> Byte.SIZE)] >>> LABEL_SHIFT));
-      sortKeys.setValue(
-          sourceCount, ClusterMerging.prependPath(sortKeys.getValue(sourceCount), path));
+      ClusterMerging.prependPath(sortKeys, sourceCount, path);
     }
     sourceCount++;
   }

@@ -13,13 +13,16 @@ final class VertexKeys {
   static final long MASK = (1L << BIT_COUNT) - 1;
   private static final long ODD_MULTIPLIER = 0x9e3779b97L;
 
-  private static final long INVERSE_MULTIPLIER = BigInteger.valueOf(ODD_MULTIPLIER).modInverse(BigInteger.valueOf(MASK + 1)).longValue();
+  private static final long INVERSE_MULTIPLIER =
+      BigInteger.valueOf(ODD_MULTIPLIER).modInverse(BigInteger.valueOf(MASK + 1)).longValue();
 
-private VertexKeys() {}
+  static final long SEED = Long.getLong("seed", 0);
+
+  private VertexKeys() {}
 
   /** A bijection. */
   static long hashId(long id) {
-    return SplitMix.mixBits(~id);
+    return SplitMix.mixBits(~id + SEED);
   }
 
   static long createLabel(long id) {
@@ -30,9 +33,11 @@ private VertexKeys() {}
     return label * ODD_MULTIPLIER & MASK;
   }
 
-  static long getLabel(long key) { return key * INVERSE_MULTIPLIER & MASK; }
+  static long getLabel(long key) {
+    return key * INVERSE_MULTIPLIER & MASK;
+  }
 
-/** Returns the first key of one of {@code rangeCount} equal ranges. */
+  /** Returns the first key of one of {@code rangeCount} equal ranges. */
   static long getFirstKey(long range, long rangeCount) {
     return (long) ((double) range / (double) rangeCount * (double) (MASK + 1));
   }
