@@ -8,6 +8,7 @@ import org.lorvik.engine.preparation.order.PartitionVotes;
 import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSink;
+import org.lorvik.engine.preparation.sort.RowSink;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.preparation.task.NextStep;
 import org.lorvik.engine.preparation.task.PreparationStage;
@@ -36,11 +37,11 @@ public final class ChunkStage implements PreparationStage {
                 ? new PartitionVotes(task.getBufferManager(), state.getClustering())
                 : null;
         IdChunkBuilder chunks = new IdChunkBuilder(task, result, votes)) {
-      BatchSink edgeSink = votes == null ? chunks : Clustering.createRowDecoder(task, chunks);
+      RowSink edgeSink = votes == null ? chunks : Clustering.createRowDecoder(chunks);
       task.forEachItem(
           partition -> {
             chunks.startPartition(partition);
-            edges.readBatches(partition, edgeSink);
+            edges.readRows(partition, edgeSink);
             vertices.readBatches(partition, chunks::addVertexBatch);
           });
       addStringIds(task, chunks);

@@ -9,6 +9,8 @@ import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordBuffer;
 import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.RowBatch;
+import org.lorvik.engine.preparation.sort.RowSink;
 import org.lorvik.engine.preparation.sort.RunWriter;
 import org.lorvik.engine.preparation.task.PreparationTask;
 import org.lorvik.engine.proto.PreparationResult;
@@ -17,7 +19,7 @@ import org.lorvik.engine.proto.PreparationResult;
  * Divides edges between integer ids into chunks. An id gets a new number whenever it is missing
  * from a direct-mapped cache, and the sort at the chunk's end finds the remaining duplicates.
  */
-final class IdChunkBuilder implements BatchSink, AutoCloseable {
+final class IdChunkBuilder implements RowSink, AutoCloseable {
 
   /** Holds the sort records of both endpoints of one batch. */
   private static final long MIN_SORT_BYTES = 2 * RecordBatch.CAPACITY * 32;
@@ -41,7 +43,6 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
   private final long[] slots;
 
   private final int[] slotIndexes = new int[RecordBatch.CAPACITY];
-  private final long[] groupSources = new long[RecordBatch.CAPACITY];
   private final RecordBatch newIds = new RecordBatch();
 
   /** A slot with a smaller number counts as free. */
@@ -80,16 +81,14 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
 
   /** Adds records (source id, target id). */
   @Override
-  public void addBatch(RecordBatch batch) throws IOException {
-    finishChunkIfFull(2 * batch.count);
-    int groupCount = groupKeys(batch.keys, batch.count);
-    convertIdsToNumbers(groupSources, groupCount);
-    expandGroups(batch.keys, batch.count);
-    convertIdsToNumbers(batch.values, batch.count);
+  public void addRows(RowBatch rows) throws IOException {
+    finishChunkIfFull(rows.rowCount + rows.count);
+    convertIdsToNumbers(rows.keys, rows.rowCount);
+    convertIdsToNumbers(rows.values, rows.count);
     if (votes != null) {
-      votes.addEdges(groupSources, groupCount, ids.getCount());
+      votes.addEdges(rows.keys, rows.rowCount, ids.getCount());
     }
-    chunks.addBatch(batch);
+    chunks.addRows(rows);
   }
 
   /** Adds the keys as vertices. */
@@ -162,25 +161,6 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
     }
     numberNewIds(firstRank, count);
     return previousId;
-  }
-
-  /** Replaces each key by the index of its group of equal keys, and returns the group count. */
-  private int groupKeys(long[] keys, int count) {
-    long previousKey = keys[0];
-    int group = 0;
-    for (int index = 0; index < count; index++) {
-      group += countDifference(keys[index], previousKey);
-      previousKey = keys[index];
-      groupSources[group] = previousKey;
-      keys[index] = group;
-    }
-    return group + 1;
-  }
-
-  private void expandGroups(long[] keys, int count) {
-    for (int index = 0; index < count; index++) {
-      keys[index] = groupSources[(int) keys[index]];
-    }
   }
 
   private void convertIdsToNumbers(long[] column, int count) {

@@ -18,9 +18,9 @@ import org.lorvik.engine.proto.SortedRun;
  */
 final class ClusterMerging {
   /** The number of hops after the first. */
-  static final int FOLLOW_COUNT = Integer.getInteger("follow", 2);
+  static final int FOLLOW_COUNT = 2;
 
-  private static final int CODE_BITS = Integer.getInteger("code", 16);
+  private static final int CODE_BITS = 16;
   private static final int PATH_BITS = (FOLLOW_COUNT + 1) * CODE_BITS;
   private static final long PATH_MASK = (1L << PATH_BITS) - 1;
 

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.memory.NativeBuffer;
-import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.preparation.sort.RecordSource;
+import org.lorvik.engine.preparation.sort.RowSink;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.preparation.sort.SortContext;
 import org.lorvik.engine.preparation.task.PreparationTask;
@@ -33,7 +33,7 @@ public final class Clustering {
   private static final int MAX_MERGE_COUNT = 5;
 
   /** Another merge follows one whose links to parents exceed one in this many edges. */
-  private static final int EDGES_PER_MERGED_LINK = Integer.getInteger("th",20);
+  private static final int EDGES_PER_MERGED_LINK = 25;
 
   private Clustering() {}
 
@@ -97,8 +97,8 @@ public final class Clustering {
   }
 
   /** Returns a sink for routed rows that passes on records (source id, target id, weight). */
-  public static BatchSink createRowDecoder(PreparationTask task, BatchSink sink) {
-    return RowShuffle.createDecoder(RowRouting.isWeighted(task), sink);
+  public static RowSink createRowDecoder(RowSink sink) {
+    return RowShuffle.createDecoder(sink);
   }
 
   /** Returns the int64 vertex index of each of a chunk's ascending ids, after the last step. */

@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.util.List;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.preparation.sort.RecordSource;
+import org.lorvik.engine.preparation.sort.RowBatch;
+import org.lorvik.engine.preparation.sort.RowSink;
 import org.lorvik.engine.preparation.sort.RunWriter;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.preparation.task.EdgeFilter;
@@ -111,9 +114,26 @@ final class ClusteringTask {
     }
   }
 
-  /** Scans records (source id, target id, weight), ascending by source. */
-  void scanEdgeRun(int run, BatchSink sink) throws IOException {
-    scanRun(context.getState().getEdgeRuns(run), sink);
+  /**
+   * Scans the rows of a run of edges, which ascend by source. Passes the id of each dropped
+   * self-loop to {@code loopSink} instead.
+   */
+  void scanEdgeRun(int run, RecordSink loopSink, RowSink sink) throws IOException {
+    boolean dropsSelfLoops = createEdgeFilter().dropsSelfLoops;
+    try (ShuffleReader reader =
+        new ShuffleReader(context, List.of(context.getState().getEdgeRuns(run)))) {
+      reader.readRows(
+          0,
+          rows -> {
+            context.checkCancellation();
+            if (dropsSelfLoops) {
+              dropSelfLoops(rows, loopSink);
+            }
+            if (rows.count > 0) {
+              sink.addRows(rows);
+            }
+          });
+    }
   }
 
   void scanRun(SortedRun run, BatchSink sink) throws IOException {
@@ -138,6 +158,30 @@ final class ClusteringTask {
       producer.addRecords(sorter);
       addRuns(kind, sorter.finishRuns());
     }
+  }
+
+  private static void dropSelfLoops(RowBatch rows, RecordSink loopSink) throws IOException {
+    int rowCount = 0;
+    int count = 0;
+    for (int row = 0, index = 0; row < rows.rowCount; row++) {
+      int start = count;
+      for (; index < rows.ends[row]; index++) {
+        if (rows.values[index] == rows.keys[row]) {
+          loopSink.addRecord(rows.keys[row], 0, RecordSink.UNIT_WEIGHT);
+        } else {
+          if (rows.isWeighted) {
+            rows.weights[count] = rows.weights[index];
+          }
+          rows.values[count++] = rows.values[index];
+        }
+      }
+      if (count > start) {
+        rows.keys[rowCount] = rows.keys[row];
+        rows.ends[rowCount++] = count;
+      }
+    }
+    rows.rowCount = rowCount;
+    rows.count = count;
   }
 
   private void readRange(ShuffleReader reader, BatchSink sink) throws IOException {

@@ -24,7 +24,7 @@ final class LinkTable implements AutoCloseable {
   static final int TAG_MASK = (1 << TAG_BITS) - 1;
   private static final int INDEX_BITS = Long.SIZE - VertexKeys.BIT_COUNT;
   private static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
-  private static final int MIN_KEPT_COUNT = Integer.getInteger("kept", 256);
+  private static final int MIN_KEPT_COUNT = 256;
 
   /** A key's offset from the first key, followed by the index of its entry. */
   private final LongArray words;

@@ -4,7 +4,8 @@ import java.io.IOException;
 import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSink;
-import org.lorvik.engine.preparation.task.EdgeFilter;
+import org.lorvik.engine.preparation.sort.RowBatch;
+import org.lorvik.engine.preparation.sort.RowSink;
 import org.lorvik.engine.proto.ClusteringState;
 import org.lorvik.engine.proto.RunKind;
 
@@ -12,7 +13,7 @@ import org.lorvik.engine.proto.RunKind;
  * Reduces each run of edges, on the worker that has it, to a run of records (source id, target's
  * label, run). They hold each source's {@link NeighborSample}, and a uniform sample of the edges.
  */
-final class NeighborSampling implements BatchSink {
+final class NeighborSampling implements RowSink {
   /** The flag of a label whose edge is in the uniform sample. */
   static final long SAMPLED_EDGE = 1L << VertexKeys.BIT_COUNT;
 
@@ -38,7 +39,7 @@ final class NeighborSampling implements BatchSink {
   }
 
   static void sampleNeighbors(ClusteringTask task) throws IOException {
-    EdgeFilter filter = task.createEdgeFilter();
+
     task.shuffleRecords(
         RunKind.SHUFFLE,
         sampledSources ->
@@ -50,7 +51,7 @@ final class NeighborSampling implements BatchSink {
                             sink -> {
                               var sampling =
                                   new NeighborSampling(task.getState(), run, sampledSources, sink);
-                              task.scanEdgeRun(run, filter.omitSelfLoops(sampling));
+                              task.scanEdgeRun(run, (_, _, _) -> {}, sampling);
                               sampling.finishRow();
                               sampling.records.flushRecords(sink);
                             })));
@@ -63,15 +64,14 @@ final class NeighborSampling implements BatchSink {
   }
 
   @Override
-  public void addBatch(RecordBatch edges) throws IOException {
-    convertIdsToLabels(edges.values, edges.count);
-    for (int start = 0, end; start < edges.count; start = end) {
-      if (edges.keys[start] != source) {
+  public void addRows(RowBatch rows) throws IOException {
+    convertIdsToLabels(rows.values, rows.count);
+    for (int row = 0, start = 0; row < rows.rowCount; start = rows.ends[row++]) {
+      if (rows.keys[row] != source) {
         finishRow();
-        source = edges.keys[start];
+        source = rows.keys[row];
       }
-      end = edges.findKeyEnd(start, edges.count);
-      addLabels(edges.values, start, end);
+      addLabels(rows.values, start, rows.ends[row]);
     }
   }
 

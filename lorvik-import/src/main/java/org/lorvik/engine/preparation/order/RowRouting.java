@@ -5,6 +5,7 @@ import java.util.stream.LongStream;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.RowBatch;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.preparation.task.PreparationTask;
 import org.lorvik.engine.proto.RunKind;
@@ -28,13 +29,14 @@ final class RowRouting implements AutoCloseable {
   private RowRouting(ClusteringTask task) {
     PreparationTask context = task.getContext();
     bounds = new PartitionBounds(task.getState());
-    rows = new RowShuffle(context, task.getState().getPartitionCount(), isWeighted(context), 8);
+    rows =
+        new RowShuffle(
+            context,
+            task.getState().getPartitionCount(),
+            context.getState().getManifest().getProperties().getWeighted(),
+            8);
     loopVertices = RecordSorter.createForShuffle(context, 1);
     partitions = new LongArray(task.getBufferManager(), 0);
-  }
-
-  static boolean isWeighted(PreparationTask task) {
-    return task.getState().getManifest().getProperties().getWeighted();
   }
 
   /**
@@ -69,7 +71,7 @@ final class RowRouting implements AutoCloseable {
   static void routeRows(ClusteringTask task) throws IOException {
     PreparationTask context = task.getContext();
     long[] firstRuns = LongStream.rangeClosed(0, context.getEndItem()).toArray();
-    boolean dropsSelfLoops = task.createEdgeFilter().dropsSelfLoops;
+
     try (ShuffleReader responses =
             task.openRuns(
                 RunKind.RESPONSES, firstRuns, context.getFirstItem(), context.getEndItem());
@@ -79,14 +81,7 @@ final class RowRouting implements AutoCloseable {
             routing.rowCount = 0;
             responses.readBatches(run, routing::addSortKeys);
             routing.rowCount = 0;
-            task.scanEdgeRun(
-                run,
-                edges -> {
-                  if (dropsSelfLoops) {
-                    routing.dropSelfLoops(edges);
-                  }
-                  routing.addEdges(edges);
-                });
+            task.scanEdgeRun(run, routing::addSelfLoop, routing::addEdges);
           });
       task.addRuns(RunKind.ROUTED_ROWS, routing.rows.finishRuns());
       task.getResult()
@@ -109,27 +104,18 @@ final class RowRouting implements AutoCloseable {
     rowCount += batch.count;
   }
 
-  private void dropSelfLoops(RecordBatch edges) throws IOException {
-    int count = 0;
-    for (int index = 0; index < edges.count; index++) {
-      if (edges.keys[index] == edges.values[index]) {
-        loopVertices.addRecord(edges.keys[index], 0, RecordSink.UNIT_WEIGHT);
-      } else {
-        edges.setRecord(count++, edges.keys[index], edges.values[index], edges.weights[index]);
-      }
-    }
-    selfLoopCount += edges.count - count;
-    edges.count = count;
+  private void addSelfLoop(long id, long value, long weightBits) throws IOException {
+    loopVertices.addRecord(id, value, weightBits);
+    selfLoopCount++;
   }
 
-  private void addEdges(RecordBatch edges) throws IOException {
-    for (int start = 0, end; start < edges.count; start = end) {
-      if (rowCount == 0 || edges.keys[start] != source) {
-        source = edges.keys[start];
+  private void addEdges(RowBatch edges) throws IOException {
+    for (int row = 0; row < edges.rowCount; row++) {
+      if (rowCount == 0 || edges.keys[row] != source) {
+        source = edges.keys[row];
         partition = (int) partitions.getValue(rowCount++);
       }
-      end = edges.findKeyEnd(start, edges.count);
-      rows.addRow(partition, edges, start, end);
+      rows.addRow(partition, edges, row);
     }
   }
 }

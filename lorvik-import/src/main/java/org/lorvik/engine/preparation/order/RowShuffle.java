@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
-import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.RowBatch;
+import org.lorvik.engine.preparation.sort.RowSink;
 import org.lorvik.engine.preparation.sort.RunWriter;
 import org.lorvik.engine.preparation.sort.SortContext;
 import org.lorvik.engine.proto.SortedRun;
@@ -27,7 +27,7 @@ final class RowShuffle implements AutoCloseable {
   private final int maxWordCount;
   private final int[] offsets;
   private final List<SortedRun> runs = new ArrayList<>();
-  private final RecordBatch batch = new RecordBatch();
+  private final RowBatch batch = new RowBatch(RecordBatch.CAPACITY / 2);
   private final LongArray words;
   private final LongArray weights;
   // For each row: its key in the high half, and the index of its first word.
@@ -54,61 +54,65 @@ final class RowShuffle implements AutoCloseable {
     maxWordCount = Math.clamp(limit, HEADER_LENGTH + RecordBatch.CAPACITY, MAX_WORD_COUNT);
   }
 
-  /** Returns a sink for whole rows that passes on records (source id, target id, weight). */
-  static BatchSink createDecoder(boolean isWeighted, BatchSink sink) {
-    return new BatchSink() {
-      private final RecordBatch edges = new RecordBatch();
+  /** Returns a sink for the records of whole rows, which passes on the rows of edges. */
+  static RowSink createDecoder(RowSink sink) {
+    return new RowSink() {
+      private final RowBatch edges = new RowBatch(RecordBatch.CAPACITY);
       private long source;
       private boolean expectsCount;
       private int remainingCount;
 
       @Override
-      public void addBatch(RecordBatch records) throws IOException {
+      public void addRows(RowBatch records) throws IOException {
+        edges.rowCount = 0;
+        edges.count = 0;
+        edges.setWeighted(records.isWeighted);
         for (int index = 0; index < records.count; ) {
           if (remainingCount > 0) {
             int count = Math.min(remainingCount, records.count - index);
-            edges.fillKeys(edges.count, edges.count + count, source);
             System.arraycopy(records.values, index, edges.values, edges.count, count);
-            if (isWeighted) {
+            if (records.isWeighted) {
               System.arraycopy(records.weights, index, edges.weights, edges.count, count);
             }
             edges.count += count;
+            edges.keys[edges.rowCount] = source;
+            edges.ends[edges.rowCount++] = edges.count;
             remainingCount -= count;
             index += count;
           } else if (expectsCount) {
-            remainingCount = (int) (records.values[index++] - source);
+            remainingCount = (int) records.values[index++];
             expectsCount = false;
           } else {
             source = records.values[index++];
             expectsCount = true;
           }
         }
-        if (!isWeighted) {
-          Arrays.fill(edges.weights, RecordSink.UNIT_WEIGHT);
+        if (edges.count > 0) {
+          sink.addRows(edges);
         }
-        edges.flushRecords(sink);
       }
     };
   }
 
-  /** Adds the records of one source from {@code first} up to {@code end}. */
-  void addRow(int key, RecordBatch edges, int first, int end) throws IOException {
-    int count = end - first;
+  void addRow(int key, RowBatch edges, int row) throws IOException {
+    int first = edges.getStart(row);
+    int count = edges.ends[row] - first;
     if (wordCount + HEADER_LENGTH + count > maxWordCount) {
       writeRun();
     }
     int start = wordCount;
     wordCount += HEADER_LENGTH + count;
     words.reserveLength(wordCount, maxWordCount);
-    words.setValue(start, edges.keys[first]);
-    // A count that is near the source widens no frame.
-    words.setValue(start + 1, edges.keys[first] + count);
+    words.setValue(start, edges.keys[row]);
+    words.setValue(start + 1, count);
     words.setValues(start + HEADER_LENGTH, edges.values, first, count);
     if (isWeighted) {
       weights.reserveLength(wordCount, maxWordCount);
-      // Neither does a weight of the row.
-      weights.fillValues(start, HEADER_LENGTH, edges.weights[first]);
-      weights.setValues(start + HEADER_LENGTH, edges.weights, first, count);
+      // A weight of the row widens no frame.
+      weights.fillValues(start, HEADER_LENGTH + count, edges.getWeight(first));
+      if (edges.isWeighted) {
+        weights.setValues(start + HEADER_LENGTH, edges.weights, first, count);
+      }
     }
     rows.reserveLength(rowCount + 1, maxWordCount / (HEADER_LENGTH + 1));
     rows.setValue(rowCount++, (long) key << Integer.SIZE | start);
@@ -131,11 +135,17 @@ final class RowShuffle implements AutoCloseable {
     if (rowCount == 0) {
       return;
     }
-    try (LongArray sortedRows = new LongArray(context.getBufferManager(), rowCount)) {
+    try (LongArray sortedRows = new LongArray(context.getBufferManager(), rowCount);
+        RunWriter writer = new RunWriter(context, (long) maxWordCount * Long.BYTES)) {
       sortRows(sortedRows);
-      runs.add(
-          RunWriter.writeRun(
-              context, (long) maxWordCount * Long.BYTES, sink -> scanRows(sortedRows, sink)));
+      batch.setWeighted(isWeighted);
+      for (int first = 0; first < rowCount; first += PREFETCHED_ROW_COUNT) {
+        int end = Math.min(rowCount, first + PREFETCHED_ROW_COUNT);
+        prefetchRows(sortedRows, first, end);
+        writeRows(sortedRows, first, end, writer);
+      }
+      flushBatch(writer);
+      runs.add(writer.commitRun());
     }
     Arrays.fill(offsets, 0);
     wordCount = 0;
@@ -165,29 +175,36 @@ final class RowShuffle implements AutoCloseable {
     prefetchedBits = bits;
   }
 
-  private void scanRows(LongArray sortedRows, BatchSink sink) throws IOException {
-    Arrays.fill(batch.weights, RecordSink.UNIT_WEIGHT);
-    for (int index = 0; index < rowCount; index++) {
-      if (index % PREFETCHED_ROW_COUNT == 0) {
-        prefetchRows(sortedRows, index, Math.min(rowCount, index + PREFETCHED_ROW_COUNT));
-      }
+  private void writeRows(LongArray sortedRows, int firstRow, int endRow, RowSink sink)
+      throws IOException {
+    for (int index = firstRow; index < endRow; index++) {
       long row = sortedRows.getValue(index);
       int start = (int) row;
-      int end = start + HEADER_LENGTH + (int) (words.getValue(start + 1) - words.getValue(start));
+      int end = start + HEADER_LENGTH + (int) words.getValue(start + 1);
       while (start < end) {
-        int count = Math.min(end - start, RecordBatch.CAPACITY - batch.count);
-        batch.fillKeys(batch.count, batch.count + count, row >>> Integer.SIZE);
+        int count = Math.min(end - start, batch.values.length - batch.count);
         words.getValues(start, batch.values, batch.count, count);
         if (isWeighted) {
           weights.getValues(start, batch.weights, batch.count, count);
         }
         start += count;
         batch.count += count;
-        if (batch.count == RecordBatch.CAPACITY) {
-          batch.flushRecords(sink);
+        if (batch.rowCount == 0 || batch.keys[batch.rowCount - 1] != row >>> Integer.SIZE) {
+          batch.keys[batch.rowCount++] = row >>> Integer.SIZE;
+        }
+        batch.ends[batch.rowCount - 1] = batch.count;
+        if (batch.count == batch.values.length) {
+          flushBatch(sink);
         }
       }
     }
-    batch.flushRecords(sink);
+  }
+
+  private void flushBatch(RowSink sink) throws IOException {
+    if (batch.count > 0) {
+      sink.addRows(batch);
+      batch.rowCount = 0;
+      batch.count = 0;
+    }
   }
 }

@@ -72,7 +72,7 @@ final class SortKeys implements AutoCloseable {
 
   void writeKeys(ClusteringTask task) throws IOException {
     RecordBatch batch = new RecordBatch();
-    task.writeOwnRun(
+    task.writeRun(
         RunKind.SORT_KEYS,
         sink -> {
           for (int first = 0; first < getCount(); first += RecordBatch.CAPACITY) {

@@ -112,11 +112,11 @@ final class VertexIndexes {
     int count = 0;
     for (int index = 0; index < batch.count; index++) {
       int value = (int) batch.values[index];
-      if (value < 0) {
-        currentIndex = nextIndexes[~value]++;
+      if (value % 2 == 1) {
+        currentIndex = nextIndexes[value / 2]++;
         indexes.setValue(vertexCount++, currentIndex);
       } else {
-        batch.keys[count] = value;
+        batch.keys[count] = value / 2;
         batch.values[count++] = currentIndex;
       }
     }

@@ -16,13 +16,11 @@ final class VertexKeys {
   private static final long INVERSE_MULTIPLIER =
       BigInteger.valueOf(ODD_MULTIPLIER).modInverse(BigInteger.valueOf(MASK + 1)).longValue();
 
-  static final long SEED = Long.getLong("seed", 0);
-
   private VertexKeys() {}
 
   /** A bijection. */
   static long hashId(long id) {
-    return SplitMix.mixBits(~id + SEED);
+    return SplitMix.mixBits(~id);
   }
 
   static long createLabel(long id) {

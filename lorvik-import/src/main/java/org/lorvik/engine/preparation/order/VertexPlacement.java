@@ -16,7 +16,8 @@ import org.lorvik.engine.proto.SectionKind;
 /**
  * Stores the distinct ids of a task's id ranges, and gives each the partition that its {@link
  * PartitionVotes} elect. For {@link VertexIndexes} it keeps <i>placements</i>: records (id range,
- * value), whose values are each vertex's complemented partition, followed by its chunks.
+ * value), whose values are 2p + 1 for each vertex's partition p, followed by 2c for each of its
+ * chunks c.
  */
 final class VertexPlacement {
   private final int partitionCount;
@@ -91,9 +92,9 @@ final class VertexPlacement {
     }
     int partition = PartitionVotes.getPartition(vote, id, partitionCount);
     placedIds.addRecord(partition, id, RecordSink.UNIT_WEIGHT, partitionIds);
-    placements.addRecord(range, ~partition, RecordSink.UNIT_WEIGHT, placementSink);
+    placements.addRecord(range, 2L * partition + 1, RecordSink.UNIT_WEIGHT, placementSink);
     for (int index = 0; index < chunkCount; index++) {
-      placements.addRecord(range, chunks[index], RecordSink.UNIT_WEIGHT, placementSink);
+      placements.addRecord(range, 2L * chunks[index], RecordSink.UNIT_WEIGHT, placementSink);
     }
     chunkCount = 0;
     vote = Integer.MAX_VALUE;
