@@ -192,6 +192,24 @@ class ClusteringTest {
     }
   }
 
+  /**
+   * The hubs have more links than a task keeps, and the cost sample is a small part of the edges.
+   */
+  @Test
+  void crawlHasTheSameBytesWithOneTaskAndWithMany() throws IOException {
+    TestCluster cluster = new TestCluster();
+    InputSpec input = generateText(cluster, "crawl", "hashed", 20).build();
+    cluster.threadCount = 1;
+    Map<String, ByteString> expected =
+        cluster.readSections(prepareGraph(cluster, input, VERTEX_ORDER_CLUSTERED));
+    cluster.threadCount = 7;
+    cluster.taskMemoryBytes = 1 << 20;
+    cluster.useRemoteStorage();
+
+    assertThat(cluster.readSections(prepareGraph(cluster, input, VERTEX_ORDER_CLUSTERED)))
+        .isEqualTo(expected);
+  }
+
   /** The longest rows are split, and most are longer than a sample. */
   @Property(tries = 6, seed = "4")
   void longRowsHaveTheSameBytesInAnyLineOrder(@ForAll long seed) throws IOException {

@@ -126,6 +126,37 @@ class RecordSorterTest {
     }
   }
 
+  @Property(tries = 100, seed = "5")
+  void runStoresRepeatedWideValuesOnce(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    long[] menu = random.longs(8 + random.nextInt(20)).toArray();
+    SortContext context = new LocalContext(new InMemoryStorage(), 1L << 30, 2);
+    List<Edge> expected = new ArrayList<>();
+    for (int count = 2000 + random.nextInt(300); count > 0; count--) {
+      long value = random.nextInt(3) == 0 ? random.nextLong() : menu[count % menu.length];
+      expected.add(new Edge(expected.size() / 700, value, RecordSink.UNIT_WEIGHT));
+    }
+    List<Edge> actual = new ArrayList<>();
+
+    SortedRun run =
+        RunWriter.writeRun(
+            context,
+            1L << 30,
+            sink -> {
+              RecordBatch batch = new RecordBatch();
+              for (Edge edge : expected) {
+                batch.addRecord(edge.source(), edge.target(), edge.weightBits(), sink);
+              }
+              batch.flushRecords(sink);
+            });
+    try (ShuffleReader reader = new ShuffleReader(context, List.of(run))) {
+      reader.readRecords(0, (key, value, weight) -> actual.add(new Edge(key, value, weight)));
+    }
+
+    assertThat(actual).isEqualTo(expected);
+    assertThat(run.getIndexOffset()).isLessThan(5L * expected.size());
+  }
+
   @Property(tries = 200, seed = "3")
   void unsortedRunKeepsItsOrder(@ForAll long seed) throws IOException {
     Random random = new Random(seed);
