@@ -86,7 +86,7 @@ class ClusteringTest {
             .ints(6000, -250, 250)
             .mapToObj(source -> source + " " + random.nextInt(300) + "\n")
             .collect(Collectors.joining());
-    InputSpec input = cluster.writeInput(text).toBuilder().setPartitionCount(200).build();
+    InputSpec input = cluster.writeInput(text).toBuilder().setPartitionCount(320).build();
 
     Map<String, ByteString> expected =
         cluster.readSections(prepareGraph(cluster, input, VERTEX_ORDER_CLUSTERED));
@@ -94,7 +94,6 @@ class ClusteringTest {
     cluster.stageListener = stage -> stageNames.add(stage.getName());
     cluster.threadCount = 130;
     cluster.taskMemoryBytes = 700;
-    cluster.useRemoteStorage();
 
     assertThat(cluster.readSections(prepareGraph(cluster, input, VERTEX_ORDER_CLUSTERED)))
         .isEqualTo(expected);

@@ -174,7 +174,7 @@ final class LinkTable implements AutoCloseable {
   private void appendLinks(int start, int end, int minLevel) {
     int recordCount = batch.count;
     long previous = previousOffset;
-    long slot = slotCount - 1;
+    long slot = slotCount - 1L;
     for (int position = start; position < end; position++) {
       long word = words.getValue(position);
       long offset = word >>> INDEX_BITS;

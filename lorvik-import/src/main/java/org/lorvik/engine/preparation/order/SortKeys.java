@@ -103,7 +103,7 @@ final class SortKeys implements AutoCloseable {
   private void listKeys(int firstSource, RecordBatch batch) {
     batch.count = Math.min(RecordBatch.CAPACITY, getCount() - firstSource);
     for (int index = 0; index < batch.count; index++) {
-      batch.values[index] = firstSource + index;
+      batch.values[index] = (long) firstSource + index;
     }
     gatherKeys(batch);
   }

@@ -181,7 +181,7 @@ final class SourceLabels {
     task.readRecords(
         RunKind.RESPONSES,
         task.getIndex(),
-        task.getIndex() + 1,
+        task.getIndex() + 1L,
         batch -> {
           responses.setValues(slot[0], batch.values, 0, batch.count);
           if (paths.getLength() > 0) {

@@ -58,7 +58,7 @@ final class VertexIndexes {
     task.readRecords(
         RunKind.SHUFFLE,
         task.getIndex(),
-        task.getIndex() + 1,
+        task.getIndex() + 1L,
         batch -> {
           for (int index = 0; index < batch.count; index++) {
             nextIndexes[(int) batch.values[index]] += batch.weights[index];

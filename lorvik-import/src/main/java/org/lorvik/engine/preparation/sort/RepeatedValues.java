@@ -48,7 +48,8 @@ final class RepeatedValues {
     for (int index = 0; index < count; index++) {
       long isRepeated = NativeMemory.getLong(flags, index >>> 6) >>> index & 1;
       long literal = NativeMemory.getLong(literals, index - repeatCount);
-      long earlier = values[NativeMemory.getByte(references, repeatCount) & 255];
+      long earlier =
+          values[NativeMemory.getByte(references, repeatCount) & 255 & -(int) isRepeated];
       values[index] = literal ^ ((literal ^ earlier) & -isRepeated);
       repeatCount += (int) isRepeated;
     }
