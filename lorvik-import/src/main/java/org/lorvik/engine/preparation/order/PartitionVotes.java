@@ -76,7 +76,8 @@ public final class PartitionVotes implements AutoCloseable {
   }
 
   /**
-   * Declares the new numbers below {@code newNumberCount} to be targets, and then the first {@code count} of {@code sources} to be sources.
+   * Declares the new numbers below {@code newNumberCount} to be targets, and then the first {@code
+   * count} of {@code sources} to be sources.
    */
   public void addEdges(long[] sources, int count, int newNumberCount) {
     addNumbers(newNumberCount, TARGET | (long) emptyCount << PARTITION_BITS | partition);
@@ -85,7 +86,6 @@ public final class PartitionVotes implements AutoCloseable {
     }
   }
 
-  
   /** Declares the new numbers below {@code newNumberCount} to have no edge. */
   public void addVertices(int newNumberCount) {
     addNumbers(newNumberCount, NO_EDGE);
@@ -101,7 +101,7 @@ public final class PartitionVotes implements AutoCloseable {
       sorted.count = Math.min(RecordBatch.CAPACITY, ids.getCount() - first);
       ids.getRecords(first, sorted);
       usesByNumber.gatherValues(sorted.values, sorted.count);
- convertUsesToVotes(sorted);
+      convertUsesToVotes(sorted);
       for (int index = 0; index < sorted.count; index++) {
         if (sorted.keys[index] != id) {
           distinct.addRecord(id, encodeVote(vote), RecordSink.UNIT_WEIGHT, sink);
