@@ -1,10 +1,12 @@
 package org.lorvik.engine.shard;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Semaphore;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.graph.StringDictionary;
 import org.lorvik.engine.program.ProgramColumns;
@@ -26,6 +28,9 @@ final class OutputWriter {
   /** Bounds the size of the replicated job status. */
   private static final int MAX_TOP_TEXT_LENGTH = 500;
 
+  /** A formatting thread may wait for a full write buffer. */
+  private static final int EXTRA_PERMIT_COUNT = 2;
+
   private final Storage storage;
   private final StoredGraph graph;
   private final boolean isOutputDouble;
@@ -34,9 +39,16 @@ final class OutputWriter {
   private final String directory;
   private final int digitCount;
 
+  /**
+   * Limits the threads that sort and format, while more wait for their commits. Further threads
+   * would starve the JIT compiler, and stay in its slow code. See journal/output-speed.md.
+   */
+  private final Semaphore formattingPermits;
+
   OutputWriter(JobContext context, String directory, int fileCount) {
     this.directory = directory;
     storage = context.storage;
+    formattingPermits = new Semaphore(context.executor.getThreadCount() + EXTRA_PERMIT_COUNT);
     graph = context.graph;
     isOutputDouble = context.schema.isOutputDouble();
     columns = context.schema.getColumns().getOutputColumns();
@@ -45,18 +57,21 @@ final class OutputWriter {
   }
 
   StagedFile writeFile(OutputRows rows) throws IOException {
-    rows.sortRows();
-    List<String> names = new ArrayList<>(List.of("id"));
-    List<ResultColumn> results = new ArrayList<>(List.of(createIdColumn(rows.getIds())));
-    for (int column = 0; column < columns.size(); column++) {
-      names.add(columns.size() == 1 ? "value" : columns.get(column).name());
-      results.add(createValueColumn(column, rows.getValues(column)));
-    }
     String name = getFileName(rows.file);
-    try (StorageOutput output = new VerifiedOutput(storage, directory + "/" + name)) {
-      ResultWriter.writeRows(output, names, results, format);
-
-      output.commit();
+    acquirePermit(name);
+    boolean hasPermit = true;
+    try {
+      rows.sortRows();
+      try (StorageOutput output = new VerifiedOutput(storage, directory + "/" + name)) {
+        formatRows(rows, output);
+        hasPermit = false;
+        formattingPermits.release();
+        output.commit();
+      }
+    } finally {
+      if (hasPermit) {
+        formattingPermits.release();
+      }
     }
     return StagedFile.newBuilder()
         .setIndex(rows.file)
@@ -83,6 +98,26 @@ final class OutputWriter {
               .setValue(truncateText(createValueColumn(0, List.of()).formatValue(bits))));
     }
     return manifest.build();
+  }
+
+  private void acquirePermit(String fileName) throws InterruptedIOException {
+    try {
+      formattingPermits.acquire();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException(
+          "cannot write " + directory + "/" + fileName + ": the thread is interrupted");
+    }
+  }
+
+  private void formatRows(OutputRows rows, StorageOutput output) throws IOException {
+    List<String> names = new ArrayList<>(List.of("id"));
+    List<ResultColumn> results = new ArrayList<>(List.of(createIdColumn(rows.getIds())));
+    for (int column = 0; column < columns.size(); column++) {
+      names.add(columns.size() == 1 ? "value" : columns.get(column).name());
+      results.add(createValueColumn(column, rows.getValues(column)));
+    }
+    ResultWriter.writeRows(output, names, results, format);
   }
 
   private String getFileName(int file) {

@@ -2,8 +2,10 @@ package org.lorvik.engine.coordinator.commit;
 
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import org.lorvik.engine.coordinator.context.ActiveJob;
 import org.lorvik.engine.coordinator.context.JobMessages;
@@ -19,9 +21,13 @@ import org.lorvik.engine.proto.StateChanged;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.storage.PreparedMove;
 import org.lorvik.storage.Storage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Stops a job's workers, publishes or discards its output, and only then reports its end. */
 public final class JobFinisher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JobFinisher.class);
+
   private static final int MAX_CLEANUP_ATTEMPT_COUNT = 3;
 
   private enum Phase {
@@ -40,6 +46,8 @@ public final class JobFinisher {
   // The connection on which each worker was told to stop, until it confirms.
   private final Map<Long, Long> stoppingWorkers = new HashMap<>();
   private Phase phase = Phase.NOT_STARTED;
+  private final StringJoiner phaseDurations = new StringJoiner(" ");
+  private long phaseStartMillis;
   private int cleanupAttemptCount;
 
   public JobFinisher(
@@ -70,13 +78,13 @@ public final class JobFinisher {
 
   public void advanceCleanup() {
     if (phase == Phase.NOT_STARTED) {
-      phase = Phase.STOPPING_WORKERS;
+      startPhase(Phase.STOPPING_WORKERS);
       stopWorkers();
     }
     if (phase == Phase.STOPPING_WORKERS
         && stoppingWorkers.entrySet().stream()
             .noneMatch(entry -> membership.getConnectionId(entry.getKey()) == entry.getValue())) {
-      phase = Phase.PUBLISHING;
+      startPhase(Phase.PUBLISHING);
       StateChanged finalState = job.getReplicated().getOutcome().getFinalState();
       if (finalState.getState() != JobState.COMPLETED) {
         deleteFiles(finalState);
@@ -87,6 +95,16 @@ public final class JobFinisher {
     if (phase == Phase.PUBLISHING && job.getReplicated().hasPublicationResult()) {
       deleteFiles(job.getReplicated().getPublicationResult());
     }
+  }
+
+  private void startPhase(Phase next) {
+    long nowMillis = context.getNowMillis();
+    if (phase != Phase.NOT_STARTED) {
+      phaseDurations.add(
+          phase.name().toLowerCase(Locale.ROOT) + "_ms=" + (nowMillis - phaseStartMillis));
+    }
+    phase = next;
+    phaseStartMillis = nowMillis;
   }
 
   /** Waits for the workers, so that none recreates a directory after it was deleted. */
@@ -113,13 +131,14 @@ public final class JobFinisher {
 
   private void proposeFinish(Command.Builder command) {
     if (phase != Phase.FINISHED) {
-      phase = Phase.FINISHED;
+      startPhase(Phase.FINISHED);
+      LOGGER.info("job={} {}", job.getId(), phaseDurations);
       job.proposeCommand(command, () -> {});
     }
   }
 
   private void deleteFiles(StateChanged finalState) {
-    phase = Phase.DELETING_FILES;
+    startPhase(Phase.DELETING_FILES);
     Storage storage = context.getStorage();
     String output = job.getSpec().getOutputLocation();
     String stagingDirectory = job.getLocations().stagingDirectory();
