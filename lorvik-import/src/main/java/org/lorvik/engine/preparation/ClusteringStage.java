@@ -66,6 +66,8 @@ final class ClusteringStage implements PreparationStage {
     ClusteringState clustering = state.getClustering();
     return switch (clustering.getStep()) {
       case SAMPLE_NEIGHBORS, ROUTE_ROWS -> clustering.getWriterAffinityKeys(task);
+      // The worker that has the chunks of these partitions will load them.
+      case WRITE_PARTITION_IDS -> task;
       default -> FIRST_RANGE_KEY + task;
     };
   }

@@ -30,10 +30,20 @@ public final class Clustering {
 
   private static final int MAX_SOURCES_PER_TASK = 1 << 23;
   private static final int MAX_TASK_COUNT = 8192;
+
+  /** Several waves of tasks let faster workers run more, but each pair of tasks costs requests. */
+  private static final int MAX_USEFUL_WAVE_COUNT = 4;
+
+  private static final int MIN_SOURCES_PER_TASK_PAIR = 4096;
   private static final int MAX_MERGE_COUNT = 5;
 
-  /** Another merge follows one whose links to parents exceed one in this many edges. */
+  // Another merge follows one whose links to parents exceed one in this many edges. Later merges
+  // have fewer links, and cost less.
   private static final int EDGES_PER_MERGED_LINK = 25;
+  private static final int EDGES_PER_LATER_MERGED_LINK = 60;
+
+  /** Another merge also follows one of clusters with fewer sources than this on average. */
+  private static final int MIN_MEAN_CLUSTER_SIZE = 6;
 
   private Clustering() {}
 
@@ -154,7 +164,13 @@ public final class Clustering {
     long sourceCount = (long) (ids.length * VertexKeys.getSampleWeight(limit));
     long maxSourceCount =
         Math.clamp(planner.getMemoryBytes(16) / TASK_BYTES_PER_SOURCE, 1, MAX_SOURCES_PER_TASK);
-    long waveCount = Math.ceilDiv(sourceCount, maxSourceCount * state.getMinTaskCount());
+    long usefulWaveCount =
+        (long) Math.sqrt((double) sourceCount / MIN_SOURCES_PER_TASK_PAIR)
+            / state.getMinTaskCount();
+    long waveCount =
+        Math.max(
+            Math.clamp(usefulWaveCount, 1, MAX_USEFUL_WAVE_COUNT),
+            Math.ceilDiv(sourceCount, maxSourceCount * state.getMinTaskCount()));
     int rangeCount =
         Math.clamp(
             waveCount * state.getMinTaskCount(), 1, Math.clamp(ids.length, 1, MAX_TASK_COUNT));
@@ -180,9 +196,7 @@ public final class Clustering {
               .addAllClusterCounts(results.getClusterCountsList())
               .setMergeCount(state.getMergeCount() + 1)
               .setIsLastMerge(
-                  next.getMergeCount() == MAX_MERGE_COUNT
-                      || sumCounts(results.getLinkCountsList()) * EDGES_PER_MERGED_LINK
-                          <= state.getEdgeCount());
+                  next.getMergeCount() == MAX_MERGE_COUNT || !needsAnotherMerge(state, results));
       case ROUTE_ROWS ->
           next.clearSourceCounts()
               .clearSlotCounts()
@@ -193,8 +207,20 @@ public final class Clustering {
     }
   }
 
-  private static long sumCounts(List<Long> counts) {
-    return counts.stream().mapToLong(Long::longValue).sum();
+  /**
+   * Returns whether the merge that {@code results} describe gains much, or leaves small clusters.
+   */
+  private static boolean needsAnotherMerge(ClusteringState state, ClusteringResult results) {
+
+    return sumCounts(results.getLinkCountsList())
+                * (state.getMergeCount() == 0 ? EDGES_PER_MERGED_LINK : EDGES_PER_LATER_MERGED_LINK)
+            > state.getEdgeCount()
+        || sumCounts(results.getClusterCountsList()) * MIN_MEAN_CLUSTER_SIZE
+            > sumCounts(state.getSourceCountsList());
+  }
+
+  private static long sumCounts(List<? extends Number> counts) {
+    return counts.stream().mapToLong(Number::longValue).sum();
   }
 
   private static ClusteringStep chooseNextStep(ClusteringState state) {

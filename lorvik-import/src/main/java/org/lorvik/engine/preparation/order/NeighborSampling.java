@@ -17,8 +17,8 @@ final class NeighborSampling implements RowSink {
   /** The flag of a label whose edge is in the uniform sample. */
   static final long SAMPLED_EDGE = 1L << VertexKeys.BIT_COUNT;
 
-  /** With one edge per source, the sample of the sources has this many for each task. */
-  private static final long SAMPLED_SOURCES_PER_TASK = 8192;
+  /** With one edge per source, the sample of the sources has this many for each thread. */
+  private static final long SAMPLED_SOURCES_PER_THREAD = 16_384;
 
   private final long edgeLimit;
   private final long sourceLimit;
@@ -60,7 +60,7 @@ final class NeighborSampling implements RowSink {
   /** Returns the limit of the sample of the sources, from which their ranges are chosen. */
   static long getSourceLimit(ClusteringState state) {
     return VertexKeys.getLimit(
-        SAMPLED_SOURCES_PER_TASK * state.getMinTaskCount(), state.getEdgeCount());
+        SAMPLED_SOURCES_PER_THREAD * state.getMinTaskCount(), state.getEdgeCount());
   }
 
   @Override

@@ -110,12 +110,16 @@ final class RowRouting implements AutoCloseable {
   }
 
   private void addEdges(RowBatch edges) throws IOException {
-    for (int row = 0; row < edges.rowCount; row++) {
+    for (int row = 0, end; row < edges.rowCount; row = end) {
       if (rowCount == 0 || edges.keys[row] != source) {
         source = edges.keys[row];
         partition = (int) partitions.getValue(rowCount++);
       }
-      rows.addRow(partition, edges, row);
+      end = row + 1;
+      while (end < edges.rowCount && edges.keys[end] == source) {
+        end++;
+      }
+      rows.addRow(partition, edges, row, end);
     }
   }
 }

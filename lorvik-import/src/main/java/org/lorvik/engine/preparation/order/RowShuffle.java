@@ -94,9 +94,10 @@ final class RowShuffle implements AutoCloseable {
     };
   }
 
-  void addRow(int key, RowBatch edges, int row) throws IOException {
+  /** Adds the rows from {@code row} up to {@code endRow}, which have one source, as one. */
+  void addRow(int key, RowBatch edges, int row, int endRow) throws IOException {
     int first = edges.getStart(row);
-    int count = edges.ends[row] - first;
+    int count = edges.ends[endRow - 1] - first;
     if (wordCount + HEADER_LENGTH + count > maxWordCount) {
       writeRun();
     }
