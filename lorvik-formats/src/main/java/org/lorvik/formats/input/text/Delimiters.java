@@ -96,6 +96,9 @@ final class Delimiters {
             .map(String::trim)
             .filter(line -> line.contains("\t"))
             .toList();
+    if (lines.isEmpty() || !PADDED_DELIMITER.matcher(lines.getFirst()).matches()) {
+      return;
+    }
     List<String> others =
         lines.stream()
             .map(PADDED_DELIMITER::matcher)
@@ -106,7 +109,7 @@ final class Delimiters {
     boolean hasOneUrl =
         lines.stream().map(line -> line.substring(0, line.indexOf('\t'))).distinct().count() == 1
             && lines.getFirst().contains("://");
-    if (others.size() == 1 && !others.getFirst().isEmpty() && !hasOneUrl) {
+    if (others.size() == 1 && !hasOneUrl) {
       // In a file that is called TSV, an id such as gi|1|ref| ends with its own separator.
       String innerDelimiter =
           "(?s)[^\t]*%1$s[^\t]+%1$s\t.*".formatted(Pattern.quote(others.getFirst()));

@@ -63,8 +63,10 @@ public final class AdjacencyStage implements PreparationStage {
       }
       sorter.finishPartitions(Long.MAX_VALUE);
       PreparationResult.Builder result =
-          DropSummary.addCounts(writer.commitFile(), filter.getCounts());
-      return (exports == null ? result : result.mergeFrom(exports.commitFiles())).build();
+          exports == null
+              ? writer.commitFile()
+              : task.commitFiles(writer::commitFile, exports::commitFiles);
+      return DropSummary.addCounts(result, filter.getCounts()).build();
     }
   }
 

@@ -30,7 +30,7 @@ public final class ExportStage implements PreparationStage {
             }
             exports.finishPartition();
           });
-      return exports.commitFiles();
+      return exports.commitFiles().build();
     }
   }
 

@@ -114,13 +114,13 @@ public final class ExportWriter implements RowSink, AutoCloseable {
   }
 
   /** Returns a result with the sections and the runs of references. */
-  public PreparationResult commitFiles() throws IOException {
+  public PreparationResult.Builder commitFiles() throws IOException {
     List<SortedRun> runs = references.finishRuns();
     PreparationResult.Builder result = writer.commitFile().addAllEdgeRuns(runs);
     if (retainedEdges != null) {
       result.addRetainedEdgeRuns(retainedEdges.commitRun());
     }
-    return (hubSampler == null ? result : result.mergeFrom(hubSampler.getSamples())).build();
+    return hubSampler == null ? result : result.mergeFrom(hubSampler.getSamples());
   }
 
   @Override

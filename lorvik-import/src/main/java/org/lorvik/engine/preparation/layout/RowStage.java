@@ -29,7 +29,7 @@ public final class RowStage implements PreparationStage {
         SectionWriter ghostWriter = new SectionWriter(task, "imports");
         RowBuilder builder = new RowBuilder(task, firstIndexes, writer, ghostWriter)) {
       task.forEachItem(partition -> builder.writePartition(partition, edges, references));
-      return writer.commitFile().mergeFrom(ghostWriter.commitFile().build()).build();
+      return task.commitFiles(writer::commitFile, ghostWriter::commitFile).build();
     }
   }
 

@@ -16,6 +16,7 @@ import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.PreparationPhase;
+import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.SortedRun;
 import org.lorvik.engine.proto.StringFile;
@@ -27,6 +28,11 @@ public final class PreparationTask implements SortContext {
   /** Processes one partition, chunk or range of string ids. */
   public interface ItemAction {
     void processItem(int item) throws IOException;
+  }
+
+  /** Commits a task's file, and returns the result that describes it. */
+  public interface FileCommit {
+    PreparationResult.Builder commitFile() throws IOException;
   }
 
   /** The task index of a planning step. */
@@ -143,6 +149,17 @@ public final class PreparationTask implements SortContext {
 
   public ShuffleReader openRuns(List<SortedRun> runs, long[] firstKeys) throws IOException {
     return new ShuffleReader(this, runs, firstKeys, getFirstItem(), getEndItem());
+  }
+
+  /**
+   * Commits files concurrently, since each waits for its replicas' disks, and merges their results.
+   */
+  public PreparationResult.Builder commitFiles(FileCommit... commits) {
+    PreparationResult[] results = new PreparationResult[commits.length];
+    runRequests(commits.length, (_, index) -> results[index] = commits[index].commitFile().build());
+    PreparationResult.Builder merged = PreparationResult.newBuilder();
+    Arrays.stream(results).forEach(merged::mergeFrom);
+    return merged;
   }
 
   /** Opens the manifests that are finished. */

@@ -318,12 +318,13 @@ public final class StageDriver {
 
   private void followPlan(StagePlan plan) {
     LOGGER.info(
-        "job={} stage='{}' task_count={} tasks_ms={} planning_ms={}",
+        "job={} stage='{}' task_count={} tasks_ms={} planning_ms={} {}",
         job.getId(),
         getStage().getName(),
         getStage().getTaskCount(),
         planningStartMillis - stageStartMillis,
-        context.getNowMillis() - planningStartMillis);
+        context.getNowMillis() - planningStartMillis,
+        stragglers.describeDurations());
     isStageFinished = true;
     speeds.endStage();
     if (plan.hasStage()) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 
 /** Decides which tasks of a stage get a second attempt while the first one still runs. */
@@ -18,6 +19,14 @@ final class StragglerDetector {
   void recordCompletion(long durationMillis) {
     int index = Collections.binarySearch(sortedDurationsMillis, durationMillis);
     sortedDurationsMillis.add(index < 0 ? ~index : index, durationMillis);
+  }
+
+  /** Returns the completed tasks' durations as fields of a log line. */
+  String describeDurations() {
+    LongSummaryStatistics millis =
+        sortedDurationsMillis.stream().mapToLong(Long::longValue).summaryStatistics();
+    return "mean_task_ms=%d max_task_ms=%d"
+        .formatted((long) millis.getAverage(), Math.max(0, millis.getMax()));
   }
 
   boolean needsSecondAttempt(int taskIndex, long elapsedMillis, int taskCount) {
