@@ -1,5 +1,7 @@
 # Clustering before the ids are numbered
 
+[Votes over small samples](clustering-by-samples.md) have since replaced these stages.
+
 ## Problem
 
 [The first clustering](vertex-order.md) took 89 s of a 177 s import on 16 machines. It ran on chunks without locality, so three passes over the edges each missed the cache twice per edge, and every chunk exchanged most of the graph's ids four times.

@@ -52,6 +52,24 @@ On 16 two-core machines with HDFS, a clustered output of 110M rows took 11.4 s i
 
 A full-object CRC32C would also cover the assembly of the parts. It needs new headers in three requests, which other servers may refuse, and was not built.
 
+## The first job's output is bound by the JIT compiler
+
+All profiles above were of warm workers, but a job writes its output once, with code that has never run. A profile by compilation tier, of 6M clustered rows written to HDFS by a new worker with two threads and no AOT cache, had
+7.5 of 11 CPU seconds in the sort and the formatting before C2 had compiled them. HDFS takes 16 files at a time, so 16 threads ran that code. They share its profile counters, and on two cores they leave the compiler a seventeenth of the time.
+
+Now only two more threads than the worker has may sort and format, while the others wait for their commits. CPU seconds of that worker when it is pinned to two cores, one run each:
+
+| Formatting threads | Sort and text, before C2 | After C2 | Whole output, without the compiler |
+|---|---|---|---|
+| 16 | 2.1 | 0.8 | 3.8 |
+| 4 | 0.4 | 0.7 | 1.9 |
+| 2 | 0.2 | 0.8 | 2.0 |
+
+The earlier attempt with fewer threads had also limited the files that wait for a sync, and lost.
+
+The end of a job is not the cost. With 112 files, stopping the workers took 0.1 s, the publication 0.2 s, and deleting the job's files 0.1 to 0.2 s. The leader now logs these three.
+3.5B vertices make about 3,700 files, whose renames run 32 at a time. A clustered worker then sends about 120 KB per file, and searches each of its partitions once per file, for an estimated second.
+
 ## What remains
 
 - Parquet spends a third of its time in Snappy, and most of the rest in the library's copies. Delta encodings would be faster and smaller, but change what readers must support.
