@@ -111,7 +111,7 @@ public final class OutputStager implements AutoCloseable {
         (_, _) -> {
           for (OutputRows rows = startWrite(); rows != null; rows = startWrite()) {
             boolean isStaged = false;
-            try (var _ = bufferManager.openWorkingSet()) {
+            try {
               onStaged.accept(writer.writeFile(rows));
               isStaged = true;
             } finally {

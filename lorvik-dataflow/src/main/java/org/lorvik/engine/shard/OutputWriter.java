@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.concurrent.Semaphore;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.graph.StringDictionary;
+import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.program.ProgramColumns;
 import org.lorvik.engine.proto.OutputManifest;
 import org.lorvik.engine.proto.StagedDirectory;
@@ -32,6 +33,7 @@ final class OutputWriter {
   private static final int EXTRA_PERMIT_COUNT = 2;
 
   private final Storage storage;
+  private final BufferManager bufferManager;
   private final StoredGraph graph;
   private final boolean isOutputDouble;
   private final OutputFormat format;
@@ -48,6 +50,7 @@ final class OutputWriter {
   OutputWriter(JobContext context, String directory, int fileCount) {
     this.directory = directory;
     storage = context.storage;
+    bufferManager = context.bufferManager;
     formattingPermits = new Semaphore(context.executor.getThreadCount() + EXTRA_PERMIT_COUNT);
     graph = context.graph;
     isOutputDouble = context.schema.isOutputDouble();
@@ -60,14 +63,15 @@ final class OutputWriter {
     String name = getFileName(rows.file);
     acquirePermit(name);
     boolean hasPermit = true;
-    try {
-      rows.sortRows();
-      try (StorageOutput output = new VerifiedOutput(storage, directory + "/" + name)) {
+    try (StorageOutput output = new VerifiedOutput(storage, directory + "/" + name)) {
+      // A request for memory waits for every open working set, so a thread has none while it waits
+      // for a permit.
+      try (var _ = bufferManager.openWorkingSet()) {
         formatRows(rows, output);
-        hasPermit = false;
-        formattingPermits.release();
-        output.commit();
       }
+      hasPermit = false;
+      formattingPermits.release();
+      output.commit();
     } finally {
       if (hasPermit) {
         formattingPermits.release();
@@ -111,6 +115,7 @@ final class OutputWriter {
   }
 
   private void formatRows(OutputRows rows, StorageOutput output) throws IOException {
+    rows.sortRows();
     List<String> names = new ArrayList<>(List.of("id"));
     List<ResultColumn> results = new ArrayList<>(List.of(createIdColumn(rows.getIds())));
     for (int column = 0; column < columns.size(); column++) {

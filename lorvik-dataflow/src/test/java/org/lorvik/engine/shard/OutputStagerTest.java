@@ -12,10 +12,12 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.lorvik.engine.compute.ReadRetryPolicy;
+import org.lorvik.engine.job.MemoryLimitException;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeAllocator;
@@ -31,9 +33,10 @@ import org.lorvik.storage.Storage;
 import org.lorvik.storage.StorageOutput;
 
 class OutputStagerTest {
-  private static final int PARTITION_COUNT = 4;
+  private static final int PARTITION_COUNT = 36;
 
   private final InMemoryStorage files = new InMemoryStorage();
+  private int requestConcurrency = 1;
   private final CountDownLatch writeStarted = new CountDownLatch(1);
 
   @Test
@@ -86,6 +89,37 @@ class OutputStagerTest {
     bufferManager.freeUnusedBuffers();
   }
 
+  @Test
+  @Timeout(60)
+  void threadsThatWaitToFormatDelayNoRequestForMemory() throws Exception {
+    requestConcurrency = 16;
+    BufferManager bufferManager = new BufferManager();
+    AtomicInteger openFileCount = new AtomicInteger();
+    OutputStager stager =
+        startOutput(
+            bufferManager,
+            location -> {
+              openFileCount.incrementAndGet();
+              return blockUntilInterrupt(location);
+            });
+    assertThat(stager.countCompleteFiles()).isGreaterThan(3);
+    Thread writer =
+        Thread.startVirtualThread(
+            () -> assertThatThrownBy(() -> stager.writeCompleteFiles(_ -> {})));
+    while (stager.countCompleteFiles() > 0 || openFileCount.get() < 3) {
+      Thread.sleep(1);
+    }
+
+    bufferManager.setLimitBytes(1 << 20);
+    try (var _ = bufferManager.allocateBuffer(600_000)) {
+      assertThatThrownBy(() -> bufferManager.allocateBuffer(600_000))
+          .isInstanceOf(MemoryLimitException.class);
+    }
+    assertThat(openFileCount).hasValue(3);
+    stager.close();
+    writer.join();
+  }
+
   /** Returns a stager whose shard is already closed. */
   private OutputStager startOutput(BufferManager bufferManager, FileFactory factory)
       throws Exception {
@@ -135,6 +169,9 @@ class OutputStagerTest {
             Storage.class.getClassLoader(),
             new Class<?>[] {Storage.class},
             (_, method, arguments) -> {
+              if (method.getName().equals("getRequestConcurrency")) {
+                return requestConcurrency;
+              }
               if (!method.getName().equals("createFile")) {
                 return method.invoke(files, arguments);
               }
