@@ -180,13 +180,13 @@ public final class GraphPreparation implements StageRunner {
     boolean hasNewRuns =
         state.getPhase() != PreparationPhase.MERGE_RUNS
             && (results.getEdgeRunsCount() > 0 || (hasChunks && results.getIdRunsCount() > 0));
-    // Only the positions of ids reach a clustering step through a shuffle. A stage that is repeated
+    // Only the ids of chunks reach a clustering step through a shuffle. A stage that is repeated
     // with its hubs reads no new run.
     return hasNewRuns
             && next instanceof NextStep.RunStage(var readerState)
             && readerState.getHubPartitionsCount() == state.getHubPartitionsCount()
             && (readerState.getPhase() != PreparationPhase.CLUSTER_VERTICES
-                || state.getPhase() == PreparationPhase.COLLECT_VERTICES)
+                || state.getPhase() == PreparationPhase.BUILD_CHUNKS)
         ? new NextStep.RunStage(MergeStage.insertMerge(planner, readerState))
         : next;
   }
