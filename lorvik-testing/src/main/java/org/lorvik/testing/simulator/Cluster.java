@@ -187,6 +187,16 @@ final class Cluster {
     maxSlowWorkDuration = maxDuration;
   }
 
+  /** Delays each checkpoint file by {@code fileDuration}, and no other request. */
+  void slowUploads(long fileDuration) {
+    storage.requestListener =
+        (methodName, location) -> {
+          if (methodName.equals("createFile") && location.contains("/checkpoint-")) {
+            getComputingWorker().process.extendResultDelay(fileDuration);
+          }
+        };
+  }
+
   /** Makes each request to storage slow, and the upload of each checkpoint file take minutes. */
   void slowStorage() {
     storage.requestListener =
@@ -242,6 +252,7 @@ final class Cluster {
 
   void countEvent(String name) {
     eventCounts.merge(name, 1, Integer::sum);
+    faults.observeEvent(name);
   }
 
   int getEventCount(String name) {
@@ -259,7 +270,6 @@ final class Cluster {
     } else if (command.hasRemoveWorker()) {
       members.remove(command.getRemoveWorker().getIncarnation());
       evictionCauses.add(command.getRemoveWorker().getCause());
-      new EvictionChecker(this).checkEviction(command.getRemoveWorker());
     } else if (command.hasCommitCheckpoint()) {
       boolean hasBase = command.getCommitCheckpoint().getManifest().hasBase();
       countEvent(hasBase ? "differential checkpoint" : "full checkpoint");

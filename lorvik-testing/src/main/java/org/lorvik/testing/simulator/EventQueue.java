@@ -1,5 +1,7 @@
 package org.lorvik.testing.simulator;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -60,6 +62,13 @@ final class EventQueue {
   /** Returns a log-uniform value, so that every order of magnitude is equally likely. */
   long drawDuration(long min, long max) {
     return (long) (min * StrictMath.pow((double) max / min, random.nextDouble()));
+  }
+
+  /** Returns up to {@code count} different elements. */
+  <T> List<T> drawSample(List<T> elements, int count) {
+    List<T> shuffled = new ArrayList<>(elements);
+    Collections.shuffle(shuffled, random);
+    return shuffled.subList(0, Math.clamp(count, 0, shuffled.size()));
   }
 
   <T> T drawElement(List<T> elements) {

@@ -5,10 +5,13 @@ import static org.lorvik.testing.simulator.Violation.checkThat;
 import java.util.stream.IntStream;
 import org.lorvik.engine.proto.RemoveWorker;
 
-/** Checks that a running worker is evicted only for a recent fault that affected that worker. */
+/**
+ * Checks that a leader proposes to evict a running worker only for a recent fault that affected
+ * that worker. The commit may come any time later (journal/bugs/late-eviction-commit.md).
+ */
 final class EvictionChecker {
-  // A worker needs time to find the leader again, and the eviction to be committed.
-  private static final long MAX_EVICTION_DELAY = 5 * EventQueue.SECOND;
+  // A worker needs time to find the leader again.
+  private static final long MAX_EVICTION_DELAY = 4500 * EventQueue.MILLISECOND;
 
   private final Cluster cluster;
 

@@ -7,12 +7,17 @@ import org.lorvik.engine.protocol.Scheduler;
 /** Injects faults just after protocol steps, so that they fall in every phase of a job. */
 final class FaultInjector {
   private static final long MAX_FAULT_DURATION = 15 * EventQueue.SECOND;
+  private static final long MAX_WAVE_DURATION = 100 * EventQueue.MILLISECOND;
+  private static final int MAX_WAVE_COUNT = 5;
+  private static final List<String> WAVE_TRIGGERS =
+      List.of("peer checkpoint", "completed recovery", "precopy", "handover", "move");
   private static final long HOLD_DURATION = 60 * EventQueue.SECOND;
   private static final long PAUSE_CHECK_INTERVAL = 10 * EventQueue.SECOND;
 
   private final Cluster cluster;
   private final EventQueue queue;
   private int remainingCount;
+  private int remainingWaveCount;
   private int pendingFrameLossCount;
   private long endTime;
   private long restartBlockEndTime;
@@ -36,6 +41,21 @@ final class FaultInjector {
 
   void stopFaults() {
     remainingCount = 0;
+    remainingWaveCount = 0;
+  }
+
+  /** Makes waves of kills follow the steps whose safety depends on a running upload. */
+  void startWaves() {
+    remainingWaveCount = MAX_WAVE_COUNT;
+  }
+
+  void observeEvent(String name) {
+    if (remainingWaveCount > 0 && WAVE_TRIGGERS.contains(name) && queue.drawBoolean(0.5)) {
+      remainingWaveCount--;
+      // The first loss is within the parity, so that a later one can need a replay shard.
+      Fault fault = remainingWaveCount == MAX_WAVE_COUNT - 1 ? Fault.KILL_WORKER : Fault.KILL_WAVE;
+      queue.scheduleEvent(queue.drawDuration(100, EventQueue.SECOND), () -> injectFault(fault));
+    }
   }
 
   void drawFault(int weight) {
@@ -78,6 +98,15 @@ final class FaultInjector {
                 .formatted(fault, worker.getId(), member.host, duration, directions));
     switch (fault) {
       case KILL_WORKER -> restartWorker(worker, duration);
+      case KILL_WAVE -> {
+        // Within the parity, beyond it, or all but two. The workers die and return one by one.
+        int count = List.of(1, 4, cluster.workers.size() - 2).get(directions - 1);
+        for (WorkerNode each : queue.drawSample(cluster.workers, count)) {
+          queue.scheduleEvent(
+              queue.drawDuration(1, MAX_WAVE_DURATION),
+              () -> restartWorker(each, queue.random.nextLong(duration)));
+        }
+      }
       case POWER_OFF_WORKER -> {
         for (WorkerNode each : cluster.listDomainMembers(worker)) {
           cluster.links.isolateHost(each.host, duration, true, true);

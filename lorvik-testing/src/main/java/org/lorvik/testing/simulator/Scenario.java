@@ -259,6 +259,38 @@ record Scenario(
     return copyScenario(workerMemoryBytes, Stream.concat(Stream.of(first), jobs.stream()).toList());
   }
 
+  /**
+   * Returns this scenario with enough workers for a parity, few checkpoints in storage, and
+   * supersteps that outlast a replacement's start. Its own faults are spread over the whole job.
+   */
+  Scenario prepareForWaves() {
+    return new Scenario(
+        coordinatorCount,
+        /* workerCount= */ 8,
+        workerMemoryBytes,
+        AMPLE_LOG_BYTES,
+        maxLatency,
+        maxWorkDuration,
+        maxCommitLatency,
+        faultWeights,
+        maxFaultCount,
+        faultProbability / 20,
+        frameAnomalyProbability,
+        domainCount,
+        jobs.stream()
+            .map(
+                job ->
+                    new JobPlan(
+                        job.workload(),
+                        job.defect(),
+                        job.checkpointInterval() == AUTOMATIC ? AUTOMATIC : 100,
+                        job.minWorkers(),
+                        /* minSuperstepMillis= */ 300,
+                        job.strategy(),
+                        job.routing()))
+            .toList());
+  }
+
   Scenario withWorkerMemory(long memoryBytes) {
     return copyScenario(memoryBytes, jobs);
   }

@@ -54,6 +54,10 @@ final class SimulatedLog {
 
   void proposeCommand(CoordinatorNode member, Command command, Runnable onApplied) {
     if (member.term == term && member.equals(leader)) {
+      if (command.hasRemoveWorker()) {
+        cluster.countEvent("proposed eviction");
+        new EvictionChecker(cluster).checkEviction(command.getRemoveWorker());
+      }
       proposals.add(new Proposal(command, onApplied));
       queue.scheduleEvent(drawCommitLatency(), this::commitProposal);
     }

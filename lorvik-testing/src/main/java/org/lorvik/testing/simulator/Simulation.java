@@ -40,6 +40,10 @@ final class Simulation {
       scenario =
           scenario.withDomains(/* count= */ 2 + (int) (seed / 13 % 2), /* newWorkerCount= */ 9);
     }
+    boolean hasWaves = seed % 19 == 18;
+    if (hasWaves) {
+      scenario = scenario.prepareForWaves();
+    }
     if (seed % 5 == 4) {
       scenario = scenario.queueBehindPausingJob();
     }
@@ -52,6 +56,11 @@ final class Simulation {
           cluster.setSpillCapacity(needsDisk ? Long.MAX_VALUE : 0);
           if (seed % 16 == 11) {
             cluster.useSpillReserves();
+          }
+          if (hasWaves) {
+            cluster.peerCheckpointInterval = 2;
+            cluster.slowUploads(queue.drawDuration(EventQueue.SECOND / 4, 4 * EventQueue.SECOND));
+            cluster.faults.startWaves();
           }
           if (seed % 97 == 96) {
             cluster.slowSupersteps();

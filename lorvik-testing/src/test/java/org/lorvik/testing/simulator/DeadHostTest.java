@@ -35,6 +35,29 @@ class DeadHostTest {
         .isEqualTo(3);
   }
 
+  /** See journal/bugs/late-eviction-commit.md. */
+  @Test
+  void workerRejoinsAfterAnEvictionThatCommitsLongAfterItsOutage() {
+    Consumer<Cluster> fault =
+        cluster -> {
+          cluster.links.isolateHost(cluster.workers.getFirst().host, 2 * SECOND, true, false);
+          cluster.eventListener =
+              () -> {
+                if (cluster.getEventCount("proposed eviction") > 0) {
+                  cluster.coordinators.getFirst().process.pauseProcess(10 * SECOND);
+                  cluster.eventListener = () -> {};
+                }
+              };
+          cluster.queue.scheduleEvent(
+              15 * SECOND,
+              () -> {
+                assertThat(cluster.evictionCauses).hasSize(1);
+                assertThat(cluster.members).hasSize(WORKER_COUNT);
+              });
+        };
+    assertThat(countEvictions(16 * SECOND, fault)).isEqualTo(1);
+  }
+
   @Test
   void keepsHostAfterShortOutage() {
     assertThat(countEvictions(SECOND, cluster -> isolateWorkers(cluster, 1, 300 * MILLISECOND, 0)))

@@ -235,6 +235,33 @@ class DrainTest {
         .doesNotContainKey("recovery");
   }
 
+  /** See journal/bugs/pause-hides-recovery-reason.md. */
+  @Test
+  void pausedJobShowsWhyAWorkerGivesUpItsRecovery() {
+    Consumer<Cluster> script =
+        cluster -> {
+          cluster.workers.getFirst().killProcess();
+          cluster.computeListener =
+              _ -> {
+                if (cluster.getEventCount("recovery") == 1) {
+                  cluster.countEvent(Fault.FAIL_ALLOCATION.name());
+                  cluster.queue.scheduleEvent(0, cluster.workers.get(2)::useSpillReserve);
+                }
+              };
+          SecondFaultTest.runWhen(
+              cluster,
+              status -> status.getState() == JobState.PAUSED,
+              () -> stopWorker(cluster, 1, cluster::addWorker));
+          cluster.queue.scheduleEvent(30 * SECOND, cluster::addWorker);
+        };
+    assertThat(
+            runJobs(
+                /* workerCount= */ 4,
+                script,
+                createJob(Workload.Program.PAGERANK, 100).withMinWorkers(4)))
+        .containsKey("revoked shard");
+  }
+
   /** Stops the second worker once the job is paused, and adds two workers 30 s later. */
   private static void drainPausedJob(Cluster cluster) {
     SecondFaultTest.runWhen(
@@ -291,11 +318,16 @@ class DrainTest {
   }
 
   private static Map<String, Integer> runJobs(Consumer<Cluster> script, Scenario.JobPlan... jobs) {
+    return runJobs(WORKER_COUNT, script, jobs);
+  }
+
+  private static Map<String, Integer> runJobs(
+      int workerCount, Consumer<Cluster> script, Scenario.JobPlan... jobs) {
     Cluster result =
         Simulation.runScenario(
             new EventQueue(0, false),
             Scenario.createWithoutFaults(
-                WORKER_COUNT, 20 * MILLISECOND, Scenario.AMPLE_LOG_BYTES, jobs),
+                workerCount, 20 * MILLISECOND, Scenario.AMPLE_LOG_BYTES, jobs),
             cluster -> {
               cluster.submitsInOrder = true;
               runOnceJobIsRunning(cluster, script);

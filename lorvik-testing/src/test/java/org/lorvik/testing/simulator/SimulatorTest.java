@@ -47,6 +47,8 @@ class SimulatorTest {
             "discarded checkpoint",
             "recovery from peers",
             "discarded peer checkpoint",
+            "replay shard",
+            "move after supersteps",
             "BLOCKS_REFUSED",
             "BLOCK_MISSING",
             "snapshot restore",

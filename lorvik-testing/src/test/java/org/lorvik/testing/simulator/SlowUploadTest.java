@@ -266,12 +266,7 @@ class SlowUploadTest {
             cluster -> {
               cluster.peerCheckpointInterval = 2;
               cluster.submitsInOrder = true;
-              cluster.storage.requestListener =
-                  (methodName, location) -> {
-                    if (methodName.equals("createFile") && location.contains("/checkpoint-")) {
-                      cluster.getComputingWorker().process.extendResultDelay(fileDuration);
-                    }
-                  };
+              cluster.slowUploads(fileDuration);
               runAfterEvent(cluster, "peer checkpoint", () -> faults.accept(cluster));
             });
     assertThat(result.eventCounts).as("seed %d", seed).containsKey("COMPLETED");

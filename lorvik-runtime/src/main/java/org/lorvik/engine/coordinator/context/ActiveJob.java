@@ -26,6 +26,8 @@ public final class ActiveJob {
   private Optional<JobError> stall = Optional.empty();
   private boolean isOutcomeProposed;
   private boolean isStateFixed;
+  // The reason of a recovery that runs while the job is shown as paused.
+  private String concealedReason = "";
   private int pendingRecoveryInputCount;
 
   public ActiveJob(LeaderContext context, ReplicatedJob replicated) {
@@ -113,13 +115,16 @@ public final class ActiveJob {
   }
 
   private void requestState(StateChanged state) {
+    if (state.getState() != JobState.PAUSED) {
+      concealedReason = isStateFixed || stall.isPresent() ? state.getReason() : "";
+    }
     if (!isStateFixed) {
       requestedState = state;
-      proposeVisibleState();
     }
+    proposeVisibleState();
   }
 
-  /** Runs {@code action}, and ignores its calls of {@link #proposeState}. */
+  /** Runs {@code action}, and shows only the reasons of its calls of {@link #proposeState}. */
   public void runWithoutStateChange(Runnable action) {
     isStateFixed = true;
     try {
@@ -142,6 +147,9 @@ public final class ActiveJob {
         stall.isEmpty() || requestedState.getState() == JobState.PAUSED
             ? requestedState
             : stall.get().toState(JobState.PAUSED);
+    if (state.getState() == JobState.PAUSED && !concealedReason.isEmpty()) {
+      state = state.toBuilder().setReason(concealedReason + "; " + state.getReason()).build();
+    }
     if (!state.equals(proposedState)) {
       proposedState = state;
       proposeCommand(Command.newBuilder().setSetState(proposedState), () -> {});

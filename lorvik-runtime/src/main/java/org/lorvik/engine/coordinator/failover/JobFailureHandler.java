@@ -1,5 +1,6 @@
 package org.lorvik.engine.coordinator.failover;
 
+import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -225,9 +226,21 @@ public final class JobFailureHandler {
     return error.isEmpty();
   }
 
-  /** Pauses a job whose tasks lack memory, until the workers, their jobs or their disks change. */
-  public void handleTaskShortage(String reason, boolean lacksDiskSpace) {
-    handleError(memoryPolicy.blockJob(reason, /* needsRetry= */ lacksDiskSpace));
+  /**
+   * Handles a task whose allocation was refused, and returns whether it runs again.
+   *
+   * @param raiseTaskMemory gives the next attempt more memory, or returns false if that is
+   *     impossible
+   */
+  public boolean handleRefusedTask(Failure failure, BooleanSupplier raiseTaskMemory) {
+    Optional<JobError> error = memoryPolicy.classifyRefusedTask(failure, raiseTaskMemory);
+    error.ifPresent(this::handleError);
+    return !job.isOutcomeProposed();
+  }
+
+  /** Pauses a job whose tasks lack memory, until the workers or their jobs change. */
+  public void handleTaskShortage(String reason) {
+    handleError(memoryPolicy.blockJob(reason, /* needsRetry= */ false));
   }
 
   /** Delivers the lost frames again in a new epoch, or evicts one of a pair that keeps failing. */

@@ -1,5 +1,6 @@
 package org.lorvik.engine.coordinator.failover;
 
+import java.util.function.BooleanSupplier;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -130,6 +131,16 @@ final class MemoryPolicy {
         isRefused || (isPermanent && hasShortage)
             ? new JobError(ErrorCode.MEMORY_LIMIT_EXCEEDED, reason)
             : blockJob(reason, /* needsRetry= */ lacksDiskSpace || hasShortage));
+  }
+
+  /** Returns the error of a job whose task lacked memory, or none if the task may get more now. */
+  Optional<JobError> classifyRefusedTask(Failure failure, BooleanSupplier raiseTaskMemory) {
+    if (memory.isHeldByOtherJobs()) {
+      return Optional.of(blockJob(failure.getMessage(), /* needsRetry= */ failure.getIsDiskFull()));
+    }
+    return !memory.exceedsLargestWorker(failure.getRefusedBytes()) && raiseTaskMemory.getAsBoolean()
+        ? Optional.empty()
+        : Optional.of(JobError.fromFailure(failure));
   }
 
   /** Returns the error of the pause. {@code needsRetry} is for a cause whose end is no event. */

@@ -165,7 +165,7 @@ public final class StageDriver {
       if (membership.getUsableWorkers().isEmpty()) {
         failures.handleError(ErrorCode.INSUFFICIENT_WORKERS, "every live worker is draining");
       } else {
-        failures.handleTaskShortage(taskMemory.describeShortage(), /* lacksDiskSpace= */ false);
+        failures.handleTaskShortage(taskMemory.describeShortage());
       }
     } else if (pauseError != null) {
       failures.handleError(pauseError);
@@ -371,22 +371,14 @@ public final class StageDriver {
   private void handleFailure(WorkerInfo worker, int taskIndex, Failure failure) {
     int failureCount = failureCounts.merge(taskIndex, 1, Integer::sum);
     if (failure.getKind() == Failure.Kind.MEMORY_LIMIT) {
-      handleMemoryShortage(worker, taskIndex, failure);
+      if (failures.handleRefusedTask(
+          failure,
+          () -> taskMemory.excludeWorker(worker) || taskMemory.runTaskAlone(worker, taskIndex))) {
+        enqueueTask(taskIndex);
+      }
     } else {
       failures.handleTaskFailure(
           worker, failure, taskIndex, failureCount, new FailedTask(taskIndex));
-    }
-  }
-
-  private void handleMemoryShortage(WorkerInfo worker, int taskIndex, Failure failure) {
-    if (memory.isHeldByOtherJobs()) {
-      enqueueTask(taskIndex);
-      failures.handleTaskShortage(failure.getMessage(), failure.getIsDiskFull());
-    } else if (!memory.exceedsLargestWorker(failure.getRefusedBytes())
-        && (taskMemory.excludeWorker(worker) || taskMemory.runTaskAlone(worker, taskIndex))) {
-      enqueueTask(taskIndex);
-    } else {
-      failures.handleError(JobError.fromFailure(failure));
     }
   }
 
