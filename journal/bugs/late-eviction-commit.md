@@ -15,3 +15,6 @@
 
 **Fix.** `EvictionChecker` runs when a leader proposes the eviction, and allows 4.5 s, since no simulated commit without a fault takes more than 0.5 s. It is otherwise stricter: it also checks proposals that never commit,
 and a fault after the decision no longer explains it. The late eviction costs one recovery, and the worker rejoins, which `DeadHostTest` scripts.
+
+**The stricter check found a bug of the leader.** In seed 116874 it was paused for 6 and for 10 s within one suspicion, and then evicted a host that had returned 4.6 s before, on the probes from before the pauses.
+A suspicion now starts again after a long pause, as the heartbeat timeouts do. `DeadHostTest.pausedLeaderEvictsNoHostThatHasReturned` is the test.

@@ -1,5 +1,6 @@
 package org.lorvik.engine.placement;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -85,6 +86,49 @@ public final class AdopterMap {
       first += map.getRunLengths(index);
     }
     return runs;
+  }
+
+  /**
+   * Returns, by incarnation, the runs that a worker adopts or owns. The partitions between them
+   * have the adopter 0.
+   *
+   * @param shards in partition order, covering every partition
+   */
+  public static Map<Long, Adopters> splitMap(Adopters map, List<ShardAssignment> shards) {
+    Map<Long, SequencedSet<ShardAssignment>> runsByWorker = new HashMap<>();
+    int shardIndex = 0;
+    for (ShardAssignment run : listRuns(map)) {
+      runsByWorker.computeIfAbsent(run.getIncarnation(), _ -> new LinkedHashSet<>()).add(run);
+      for (int partition = run.getFirstPartition(); partition < PartitionRange.of(run).end(); ) {
+        while (PartitionRange.of(shards.get(shardIndex)).end() <= partition) {
+          shardIndex++;
+        }
+        ShardAssignment shard = shards.get(shardIndex);
+        runsByWorker.computeIfAbsent(shard.getIncarnation(), _ -> new LinkedHashSet<>()).add(run);
+        partition = PartitionRange.of(shard).end();
+      }
+    }
+    Map<Long, Adopters> mapsByWorker = new HashMap<>();
+    runsByWorker.forEach((worker, runs) -> mapsByWorker.put(worker, encodePart(runs)));
+    return mapsByWorker;
+  }
+
+  private static Adopters encodePart(SequencedSet<ShardAssignment> runs) {
+    List<Long> incarnations =
+        Stream.concat(Stream.of(0L), runs.stream().map(ShardAssignment::getIncarnation))
+            .distinct()
+            .toList();
+    Adopters.Builder part = Adopters.newBuilder().addAllIncarnations(incarnations);
+    int end = 0;
+    for (ShardAssignment run : runs) {
+      if (run.getFirstPartition() > end) {
+        part.addRunLengths(run.getFirstPartition() - end).addRunWorkers(0);
+      }
+      part.addRunLengths(run.getPartitionCount())
+          .addRunWorkers(incarnations.indexOf(run.getIncarnation()));
+      end = PartitionRange.of(run).end();
+    }
+    return part.build();
   }
 
   /** Returns the indexes of all other workers, as holders for {@code owner}: the adopters first. */

@@ -118,6 +118,8 @@ final class StateCopier implements AutoCloseable {
         },
         _ -> sendReport(WorkerMessage.newBuilder().setLogPressure(logWriter.getPressure())),
         this::reportFailure);
+    channel.sendMessage(
+        WorkerMessage.newBuilder().setEpoch(epoch).setStatesReceived(round.getRound()));
   }
 
   private boolean sendStates() {

@@ -1,5 +1,6 @@
 package org.lorvik.engine.worker;
 
+import org.lorvik.engine.proto.Configure;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
@@ -58,6 +59,7 @@ public final class Worker implements WorkerEvents {
   private boolean lackedMemoryAtEviction;
   private ByteString nonce = ByteString.EMPTY;
   private String clusterName = "";
+  private Configure ownConfiguration = Configure.getDefaultInstance();
   private long term;
   private final ObservedCounters.Builder counters = ObservedCounters.newBuilder();
   private int unacknowledgedHeartbeatCount;
@@ -156,6 +158,12 @@ public final class Worker implements WorkerEvents {
                 .build();
         endJobs(message.getJobNumber(), message, () -> network.sendToCoordinator(reply));
       }
+      case OWN_CONFIGURATION -> ownConfiguration = message.getOwnConfiguration();
+      case CONFIGURE ->
+          dispatchToJob(
+              message.toBuilder()
+                  .setConfigure(message.getConfigure().toBuilder().mergeFrom(ownConfiguration))
+                  .build());
       default -> dispatchToJob(message);
     }
   }

@@ -1,5 +1,6 @@
 package org.lorvik.engine.placement;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -28,6 +29,30 @@ class AdopterMapTest {
   void spreadsEachShardEvenlyOverTheOtherOwners() {
     checkEvenRuns(firstMap, firstShards);
     assertThat(AdopterMap.updateMap(firstMap, firstShards, Map.of())).isEqualTo(firstMap);
+  }
+
+  @Test
+  void partOfAWorkerHasThePartitionsThatItOwnsOrAdopts() {
+    List<ShardAssignment> shards =
+        new ArrayList<>(AdopterMap.listRuns(firstMap).subList(0, OWNER_COUNT - 1));
+    shards.addAll(firstShards.subList(1, OWNER_COUNT));
+    Adopters map = AdopterMap.updateMap(firstMap, shards, Map.of());
+    long[] owners = expandRuns(shards);
+    long[] adopters = expandRuns(AdopterMap.listRuns(map));
+    Map<Long, Adopters> parts = AdopterMap.splitMap(map, shards);
+    assertThat(parts).hasSize(OWNER_COUNT - 1);
+    parts.forEach(
+        (worker, part) -> {
+          long[] known = Arrays.copyOf(expandRuns(AdopterMap.listRuns(part)), adopters.length);
+          for (int partition = 0; partition < known.length; partition++) {
+            if (owners[partition] == worker || adopters[partition] == worker) {
+              assertThat(known[partition]).isEqualTo(adopters[partition]);
+            } else {
+              assertThat(known[partition]).isIn(0L, adopters[partition]);
+            }
+          }
+          assertThat(part.getSerializedSize()).isLessThan(map.getSerializedSize());
+        });
   }
 
   @Test

@@ -160,6 +160,9 @@ final class WorkerNode implements WorkerNetwork {
     if (message.hasWelcome()) {
       cluster.countEvent("welcome of " + getId());
     }
+    if (message.hasProbeHost()) {
+      cluster.countEvent("host probe");
+    }
     if (message.hasRunTask()) {
       countTask(message.getRunTask());
     }

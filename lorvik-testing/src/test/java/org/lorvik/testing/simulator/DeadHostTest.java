@@ -58,6 +58,23 @@ class DeadHostTest {
     assertThat(countEvictions(16 * SECOND, fault)).isEqualTo(1);
   }
 
+  /** See journal/bugs/late-eviction-commit.md. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 100, 150, 200, 250})
+  void pausedLeaderEvictsNoHostThatHasReturned(int pauseDelayMillis) {
+    Consumer<Cluster> fault =
+        cluster -> {
+          isolateWorkers(cluster, 1, 2 * SECOND, 0);
+          Runnable pauseLeader =
+              () -> cluster.coordinators.getFirst().process.pauseProcess(10 * SECOND);
+          FaultScripts.runAfterEvent(
+              cluster,
+              "host probe",
+              () -> cluster.queue.scheduleEvent(pauseDelayMillis * MILLISECOND, pauseLeader));
+        };
+    assertThat(countEvictions(15 * SECOND, fault)).isZero();
+  }
+
   @Test
   void keepsHostAfterShortOutage() {
     assertThat(countEvictions(SECOND, cluster -> isolateWorkers(cluster, 1, 300 * MILLISECOND, 0)))

@@ -1,5 +1,7 @@
 package org.lorvik.testing.simulator;
 
+import org.lorvik.engine.protocol.Scheduler.ExecutorKind;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
 import static org.lorvik.testing.simulator.EventQueue.SECOND;
@@ -122,6 +124,69 @@ class SlowUploadTest {
         .doesNotContainKey("failed precopy");
   }
 
+  /** The barrier waits only once four rounds are not logged. */
+  @ParameterizedTest
+  @CsvSource({"3, 3", "8, 4"})
+  void superstepsContinueWhileAJoinerLogsSlowly(int blockedSuperstepCount, int expectedCount) {
+    List<Integer> supersteps = new ArrayList<>();
+    long duration = MILLISECOND * (blockedSuperstepCount * SUPERSTEP_MILLIS + 250);
+    Consumer<Cluster> faults =
+        cluster -> {
+          addWorkers(cluster, 3);
+          runAfterEvent(
+              cluster,
+              "precopy",
+              () -> {
+                cluster.workers.getLast().process.blockExecutor(ExecutorKind.COMPUTE, duration, List::of);
+                supersteps.add(getSuperstep(cluster));
+                cluster.queue.scheduleEvent(duration, () -> supersteps.add(getSuperstep(cluster)));
+              });
+        };
+    assertThat(runJob(0, PAGERANK, 3, SECOND / 10, faults))
+        .containsKey("move after supersteps")
+        .doesNotContainKey("failed precopy");
+    assertThat(supersteps.getLast() - supersteps.getFirst()).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void replacementsThatJoinSuperstepsApartShareOneMove() {
+    Consumer<Cluster> faults =
+        cluster -> {
+          killWorkers(cluster, 2);
+          cluster.queue.scheduleEvent(SECOND / 2, cluster::addWorker);
+          cluster.queue.scheduleEvent(2 * SECOND, cluster::addWorker);
+        };
+    assertThat(runJob(0, PAGERANK, WORKER_COUNT, /* fileDuration= */ 0, faults))
+        .containsEntry("move", 1);
+  }
+
+  /** Supersteps of 10 ms cannot afford a checkpoint for the recovery. */
+  @Test
+  void replacementSharesItsCheckpointWithTheRecovery() {
+    Cluster result =
+        Simulation.runScenario(
+            new EventQueue(0, false),
+            Scenario.createWithoutFaults(
+                4,
+                /* maxWorkDuration= */ 100,
+                Scenario.AMPLE_LOG_BYTES,
+                Scenario.JobPlan.createDefault(PAGERANK, CheckpointIntervals.AUTOMATIC)
+                    .withMinSuperstepMillis(10)),
+            cluster -> {
+              cluster.peerCheckpointInterval = 2;
+              cluster.submitsInOrder = true;
+              runAfterEvent(cluster, "peer checkpoint", () -> killWorkers(cluster, 1));
+              runAfterEvent(
+                  cluster,
+                  "completed recovery",
+                  () -> cluster.queue.scheduleEvent(30 * MILLISECOND, cluster::addWorker));
+            });
+    assertThat(result.eventCounts)
+        .containsKeys("recovery from peers", "move", "COMPLETED")
+        .containsEntry("full checkpoint", 1)
+        .doesNotContainKey("differential checkpoint");
+  }
+
   @Test
   void joinerThatIsLostDuringTheHandoverGetsNoPartitions() {
     Consumer<Cluster> faults =
@@ -230,6 +295,14 @@ class SlowUploadTest {
   /** Runs {@code action} after a delay from one message to a few supersteps. */
   private static void runAfterSteps(Cluster cluster, Runnable action) {
     cluster.queue.scheduleEvent(cluster.queue.drawDuration(100, SECOND), action);
+  }
+
+  private static int getSuperstep(Cluster cluster) {
+    return Objects.requireNonNull(cluster.log.findLeader())
+        .coordinator
+        .listJobs()
+        .getFirst()
+        .getSuperstep();
   }
 
   private static int countLiveWorkers(Cluster cluster) {

@@ -29,6 +29,7 @@ public final class CheckpointScheduler {
   // Fractions of a worker's log budget. The other half is reserved for redo.
   private static final double EARLY_CHECKPOINT_PRESSURE = 0.25;
   private static final double MAX_PACED_PRESSURE = 0.3;
+  private static final double MAX_DEFERRED_PRESSURE = 0.35;
   private static final double WAITING_PRESSURE = 0.5;
   // A paced upload takes this multiple of its cost, so that it can use the time in which workers
   // and storage servers would be idle (journal/checkpoint-after-recovery.md).
@@ -147,7 +148,13 @@ public final class CheckpointScheduler {
     if (lastStartedSuperstep < Math.min(superstep, minSuperstep) && pending == null) {
       startCheckpoint(superstep, /* shouldPace= */ false);
       moves.countCheckpoint();
-    } else if (isPaced && lastStartedSuperstep <= minSuperstep) {
+    } else if (lastStartedSuperstep <= minSuperstep) {
+      stopPacing();
+    }
+  }
+
+  private void stopPacing() {
+    if (isPaced) {
       isPaced = false;
       owners.broadcastMessage(messages.createMessage().setStopPacing(true));
     }
@@ -172,12 +179,13 @@ public final class CheckpointScheduler {
         && superstep > lastStartedSuperstep
         && (isDue
             || (isAutomatic && isAutomaticCheckpointDue())
-            || hasPartialLog()
             || moves.needsCheckpoint()
-            || logPressure > EARLY_CHECKPOINT_PRESSURE)) {
+            || isLogCheckpointDue(isAutomatic))) {
       startCheckpoint(superstep, isAutomatic && canPaceUpload());
       moves.countCheckpoint();
       isDue = false;
+    } else if (pending != null && moves.needsCheckpoint()) {
+      stopPacing();
     }
     delayCause =
         pending != null || lastStartedSuperstep == superstep
@@ -273,6 +281,19 @@ public final class CheckpointScheduler {
   /** Until the next checkpoint, losses beyond the parity would need a replay shard. */
   private boolean hasPartialLog() {
     return !ReplayShards.listShardsWithPartialLog(job.getReplicated()).isEmpty();
+  }
+
+  /**
+   * Returns whether a log is long or partial. With an automatic interval, a checkpoint for that is
+   * left to a replacement's move if possible. See journal/checkpoint-after-recovery.md.
+   */
+  private boolean isLogCheckpointDue(boolean isAutomatic) {
+    if (isAutomatic && moves.expectsCheckpoint()) {
+      return logPressure > MAX_DEFERRED_PRESSURE;
+    }
+    boolean isAffordable =
+        !isAutomatic || storageTrigger.isWithinBudget(redo.getWorkSince(lastStartedSuperstep));
+    return logPressure > EARLY_CHECKPOINT_PRESSURE || (hasPartialLog() && isAffordable);
   }
 
   private boolean isAutomaticCheckpointDue() {

@@ -70,13 +70,20 @@ public final class CheckpointTrigger {
     if (recentUploadMillis > DENSE_COST_FRACTION * work.runMillis()) {
       return false;
     }
-    double budgetMillis =
-        DENSE_COST_FRACTION * work.denseMillis()
-            + SPARSE_COST_FRACTION * (work.runMillis() - work.denseMillis());
     // Young's rule: at the best interval, a checkpoint costs as much as the expected redo.
     double lossesPerMilli = (double) totals.getLostWorkerCount() / (totals.getSuperstepMs() + 1);
     double expectedRedoMillis = lossesPerMilli * work.runMillis() * work.redoMillis() / 2;
-    return costMillis <= Math.max(budgetMillis, expectedRedoMillis);
+    return costMillis <= Math.max(computeBudgetMillis(work), expectedRedoMillis);
+  }
+
+  /** Returns whether a checkpoint costs at most its share of the {@code work} since the last. */
+  boolean isWithinBudget(RedoPredictor.Work work) {
+    return getCostMillis() <= computeBudgetMillis(work);
+  }
+
+  private static double computeBudgetMillis(RedoPredictor.Work work) {
+    return DENSE_COST_FRACTION * work.denseMillis()
+        + SPARSE_COST_FRACTION * (work.runMillis() - work.denseMillis());
   }
 
   /** Called when a checkpoint starts. */

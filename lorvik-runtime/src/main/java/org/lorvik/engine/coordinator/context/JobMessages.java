@@ -51,12 +51,19 @@ public final class JobMessages {
     if (job.getGraph().hasProgramHeap()) {
       configuration.setProgramHeap(job.getGraph().getProgramHeap());
     }
-    return job.hasCheckpoint() ? configuration.setCheckpoint(job.getCheckpoint()) : configuration;
+    return configuration;
   }
 
-  /** Returns a configuration with {@code shards} and the addresses of their owners. */
+  /** Returns a configuration with {@code shards}, without worker ids, and their owners. */
   public Configure.Builder createConfiguration(List<ShardAssignment> shards) {
-    return createConfiguration().addAllShards(shards).addAllOwners(listAddresses(shards));
+    return createConfiguration()
+        .addAllShards(removeWorkerIds(shards))
+        .addAllOwners(listAddresses(shards));
+  }
+
+  /** Workers identify each other by incarnation, and compare the shards of different messages. */
+  public static List<ShardAssignment> removeWorkerIds(List<ShardAssignment> shards) {
+    return shards.stream().map(shard -> shard.toBuilder().clearWorkerId().build()).toList();
   }
 
   /** Returns the owners of {@code shards}, with only their incarnations, addresses and domains. */

@@ -246,6 +246,8 @@ final class EpochBarrier {
     } else if (message.hasMovePrepared()) {
       checkpoints.addLogPressure(message.getLogPressure());
       moves.confirmRound(worker, message.getMovePrepared(), message.getPrecopyError());
+    } else if (message.hasStatesReceived()) {
+      moves.confirmReceipt(incarnation, message.getStatesReceived());
     } else if (message.hasPeerCopyWritten()) {
       checkpoints.addPeerCopy(message.getPeerCopyWritten());
     } else if (message.hasFileStaged()) {

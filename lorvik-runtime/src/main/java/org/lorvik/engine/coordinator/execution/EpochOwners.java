@@ -153,11 +153,17 @@ public final class EpochOwners {
             .createConfiguration(shards)
             .setHandover(job.getReplicated().getHandover())
             .setAdvanceRound(roundNumber)
-            .setAdopters(job.getReplicated().getAdopters())
             .addAllFutureShards(futureShards);
-    if (job.getReplicated().hasPeerCheckpoint()) {
-      configuration.setPeerCheckpoint(PeerCheckpoints.describeForWorkers(job.getReplicated()));
-    }
+    OwnConfigurations ownConfigurations = new OwnConfigurations(job.getReplicated());
+    connectionIds.forEach(
+        (incarnation, id) ->
+            context.sendToWorker(
+                id,
+                messages
+                    .createMessage()
+                    .setEpoch(epoch)
+                    .setOwnConfiguration(ownConfigurations.createConfiguration(incarnation))
+                    .build()));
     broadcastMessage(messages.createMessage().setConfigure(configuration));
   }
 }

@@ -19,7 +19,7 @@ import org.lorvik.engine.proto.WorkerInfo;
 /**
  * Distinguishes a dead host from a slow process, whose kernel still accepts connections. The leader
  * probes a worker whose messages are overdue, and then asks other workers to probe it too.
- * Durations count ticks, so a pause of the leader counts as one tick.
+ * Durations count ticks. After a long pause of the leader, every suspicion starts again.
  */
 final class HostFailureDetector extends Detector {
   private static final int PROBER_COUNT = 3;
@@ -94,6 +94,9 @@ final class HostFailureDetector extends Detector {
   /** Called every {@link Timeouts#TICK_MILLIS}. */
   void checkHosts() {
     suspects = Set.of();
+    if (areResultsStale()) {
+      targets.values().forEach(target -> target.suspicion = null);
+    }
     ReplicatedJob job = cluster.getActiveJob();
     if (job == null || job.getShards().isEmpty()) {
       // No barrier waits for a dead host yet, and an import makes healthy hosts slowest to answer.
@@ -199,7 +202,7 @@ final class HostFailureDetector extends Detector {
   }
 
   private void reportIfTimedOut(Target target, Suspicion suspicion) {
-    if (suspicion.tickCount >= suspicion.timeoutTickCount) {
+    if (suspicion.tickCount >= suspicion.timeoutTickCount && !areResultsStale()) {
       emitReport(
           new HostUnreachable(
               target.worker,
@@ -207,6 +210,11 @@ final class HostFailureDetector extends Detector {
               suspicion.confirmingHosts.size(),
               selectProbers(target.worker).size()));
     }
+  }
+
+  /** A host may have returned during the leader's pause, which has delayed the failed probes. */
+  private boolean areResultsStale() {
+    return heartbeats.hasLeaderResumedWithin(Timeouts.TICK_MILLIS);
   }
 
   private boolean areManyHostsSilent() {

@@ -85,11 +85,17 @@ public final class PeerCheckpoints {
     }
   }
 
-  /** Returns the peer checkpoint with only the copies that a shard may have yet to restore. */
-  public static PeerCheckpoint describeForWorkers(ReplicatedJob job) {
+  /** Returns the peer checkpoint with only the copies that {@code shards} may have yet to read. */
+  public static PeerCheckpoint describeForOwner(ReplicatedJob job, List<ShardAssignment> shards) {
     PeerCheckpoint checkpoint = job.getPeerCheckpoint();
-    List<ShardAssignment> shards = listShardsRestoredAfter(job, checkpoint.getSuperstep() - 1);
-    return retainCopies(checkpoint, collectPartitions(shards));
+    List<ShardAssignment> restoredShards =
+        shards.stream()
+            .filter(
+                shard ->
+                    job.getRestoredSupersteps().getOrDefault(shard.getId(), -1)
+                        >= checkpoint.getSuperstep())
+            .toList();
+    return retainCopies(checkpoint, collectPartitions(restoredShards));
   }
 
   private static PeerCheckpoint retainCopies(PeerCheckpoint checkpoint, BitSet partitions) {
@@ -114,13 +120,11 @@ public final class PeerCheckpoints {
         .build();
   }
 
-  private static List<ShardAssignment> listShardsRestoredAfter(ReplicatedJob job, int superstep) {
-    return job.getShards().stream()
-        .filter(shard -> job.getRestoredSupersteps().getOrDefault(shard.getId(), -1) > superstep)
-        .toList();
-  }
-
   private static List<PeerCopy> selectCopies(PeerCheckpoint checkpoint, BitSet partitions) {
+    // Most owners restore nothing.
+    if (partitions.isEmpty()) {
+      return List.of();
+    }
     return checkpoint.getCopiesList().stream()
         .filter(copy -> hasPartition(copy.getSlicesList(), partitions))
         .toList();
@@ -145,7 +149,7 @@ public final class PeerCheckpoints {
                     Collectors.toList(), PeerCheckpoints::collectPartitions)));
   }
 
-  private static BitSet collectPartitions(List<ShardAssignment> shards) {
+  public static BitSet collectPartitions(List<ShardAssignment> shards) {
     BitSet partitions = new BitSet();
     for (ShardAssignment shard : shards) {
       partitions.set(shard.getFirstPartition(), PartitionRange.of(shard).end());

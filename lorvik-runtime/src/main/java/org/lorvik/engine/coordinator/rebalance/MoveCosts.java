@@ -51,6 +51,11 @@ public final class MoveCosts {
     return !isMoveUnmeasured && cooldownMillis <= 0;
   }
 
+  /** Returns a move's stall, which excludes its checkpoint. */
+  double estimateStallMillis(double superstepMillis) {
+    return estimateCostMillis(superstepMillis, /* checkpointMillis= */ 0);
+  }
+
   /** Returns the cost that a move's savings must exceed: its stall, and at least the last one's. */
   public double estimateCostMillis(double superstepMillis, double checkpointMillis) {
     return Math.max(

@@ -48,6 +48,10 @@ public final class MoveScheduler {
 
   // A move that saves this share of each superstep does not wait for an explicit interval.
   private static final double URGENT_GAIN_FRACTION = 0.2;
+  // A move that is not urgent loses less than its stall while it waits this many times as long.
+  private static final double REPLACEMENT_WAIT_FACTOR = 1 / URGENT_GAIN_FRACTION;
+  // Longer than a preload from HDFS on two cores, and the wait for replacements.
+  private static final long MAX_CHECKPOINT_DEFERRAL_MILLIS = 20_000;
 
   private final PreparePhase preparePhase;
   private final ActiveJob job;
@@ -85,6 +89,7 @@ public final class MoveScheduler {
   private boolean hasDrainPrecopyFailed;
   // The share of a superstep that the planned move saves.
   private double gainFraction;
+  private int maxOwnerCount;
   private int checkpointsUntilWait;
   private long waitEndMillis;
 
@@ -117,6 +122,7 @@ public final class MoveScheduler {
 
   /** Drops the plan, and returns the preloads that the new epoch's {@code owners} must keep. */
   public List<FutureShard> startEpoch(Set<Long> owners) {
+    maxOwnerCount = Math.max(maxOwnerCount, owners.size());
     plannedVersion = -1;
     plannedShards = List.of();
     partialMove = List.of();
@@ -201,6 +207,12 @@ public final class MoveScheduler {
     }
     if (precopy != null) {
       precopy.confirmRound(worker.getIncarnation(), roundNumber, !error.isEmpty());
+    }
+  }
+
+  public void confirmReceipt(long incarnation, int roundNumber) {
+    if (precopy != null) {
+      precopy.confirmReceipt(incarnation, roundNumber);
     }
   }
 
@@ -356,9 +368,26 @@ public final class MoveScheduler {
         : List.of();
   }
 
-  /** Returns whether a move is prepared. Its future shards can log only from a checkpoint on. */
+  /** Returns whether a move can start. Its future shards can log only from a checkpoint on. */
   public boolean needsCheckpoint() {
-    return !getPreparedMove().isEmpty();
+    return !getPreparedMove().isEmpty() && !awaitsReplacements();
+  }
+
+  /** Returns whether a planned move will soon take a checkpoint, which can replace another. */
+  public boolean expectsCheckpoint() {
+    return !plannedShards.isEmpty()
+        && context.getNowMillis() - plannedMillis < MAX_CHECKPOINT_DEFERRAL_MILLIS;
+  }
+
+  /** Returns whether other lost workers may soon be replaced too, and need no second move. */
+  private boolean awaitsReplacements() {
+    return !isDraining
+        && gainFraction < URGENT_GAIN_FRACTION
+        && !reservedShards.isEmpty()
+        && membership.getUsableWorkers().size() < maxOwnerCount
+        && membership.getMillisSinceLastJoin()
+            < REPLACEMENT_WAIT_FACTOR
+                * moveCosts.estimateStallMillis(workerSpeeds.getSuperstepMillis());
   }
 
   /** Makes the next plan omit the joiners that could not preload or reach the others. */

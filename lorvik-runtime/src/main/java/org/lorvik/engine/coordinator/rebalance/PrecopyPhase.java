@@ -26,6 +26,9 @@ import org.lorvik.engine.proto.SuperstepRecord;
 final class PrecopyPhase {
   // A round may hold a barrier.
   private static final long MAX_ROUND_MILLIS = 60_000;
+  // A new process logs its first rounds slowly. This many may wait in its memory, and the handover
+  // is postponed by as many supersteps while any does.
+  private static final int MAX_UNLOGGED_ROUND_COUNT = 4;
 
   private final ActiveJob job;
   private final LeaderContext context;
@@ -37,8 +40,12 @@ final class PrecopyPhase {
   // The future shards of each have both its own partitions and those of other workers.
   private final Set<Long> mergingWorkers = new HashSet<>();
   private final Set<Long> participants = new TreeSet<>();
-  private final Set<Long> awaitedWorkers = new HashSet<>();
+  // Those that lack states of the last round.
+  private final Set<Long> receivingWorkers = new HashSet<>();
+  // The rounds that some workers have not logged yet, by number.
+  private final Map<Integer, Set<Long>> loggingWorkersByRound = new HashMap<>();
   private final CopyStates.Builder round;
+  private int postponementCount;
   private double deadlineMillis;
   private boolean hasRoundFailed;
 
@@ -85,7 +92,7 @@ final class PrecopyPhase {
         });
     this.round =
         CopyStates.newBuilder()
-            .addAllShards(newShards)
+            .addAllShards(JobMessages.removeWorkerIds(newShards))
             .addAllOwners(messages.listAddresses(newShards))
             .setFirstSuperstep(firstSuperstep)
             .setSuperstep(firstSuperstep - 1);
@@ -109,12 +116,12 @@ final class PrecopyPhase {
   }
 
   boolean hasFailed() {
-    return hasRoundFailed || (!awaitedWorkers.isEmpty() && context.getNowMillis() > deadlineMillis);
+    return hasRoundFailed || (!areRoundsLogged() && context.getNowMillis() > deadlineMillis);
   }
 
   /** Returns whether every future shard has its states, and its log since the checkpoint. */
   boolean isComplete() {
-    return round.getIsFinal() && awaitedWorkers.isEmpty() && !hasRoundFailed;
+    return round.getIsFinal() && areRoundsLogged() && !hasRoundFailed;
   }
 
   /**
@@ -124,24 +131,40 @@ final class PrecopyPhase {
    * @param canLeave whether nothing else holds the barrier
    */
   boolean advanceRounds(SuperstepRecord record, boolean canLeave) {
-    boolean isFinal = isCheckpointed(getFirstSuperstep());
+    boolean isCommitted = isCheckpointed(getFirstSuperstep());
+    boolean isFinal =
+        round.getIsFinal()
+            || (isCommitted
+                && (areRoundsLogged() || postponementCount == MAX_UNLOGGED_ROUND_COUNT));
     boolean hasStarted =
         round.getSuperstep() == record.getSuperstep() && round.getIsFinal() == isFinal;
-    if (!hasStarted && awaitedWorkers.isEmpty() && (isFinal || canLeave)) {
+    boolean canStart =
+        receivingWorkers.isEmpty() && loggingWorkersByRound.size() < MAX_UNLOGGED_ROUND_COUNT;
+    if (!hasStarted && canStart && (isFinal || canLeave)) {
       startRound(record, isFinal);
+      postponementCount += isCommitted && !isFinal ? 1 : 0;
       hasStarted = true;
     }
-    // A round may end during the next superstep, unless it still reads partitions that then
-    // compute.
+    // States may arrive during the next superstep, unless their shard also reads partitions that
+    // then compute.
     return isFinal
-        || (hasStarted
-            ? !Collections.disjoint(awaitedWorkers, mergingWorkers)
-            : !awaitedWorkers.isEmpty());
+        || (hasStarted ? !Collections.disjoint(receivingWorkers, mergingWorkers) : !canStart);
+  }
+
+  void confirmReceipt(long incarnation, int roundNumber) {
+    if (roundNumber == round.getRound()) {
+      receivingWorkers.remove(incarnation);
+    }
   }
 
   void confirmRound(long incarnation, int roundNumber, boolean hasFailed) {
-    if (roundNumber == round.getRound() && awaitedWorkers.remove(incarnation)) {
+    Set<Long> workers = loggingWorkersByRound.get(roundNumber);
+    if (workers != null && workers.remove(incarnation)) {
       hasRoundFailed |= hasFailed;
+      if (workers.isEmpty()) {
+        loggingWorkersByRound.remove(roundNumber);
+        restartTimeout();
+      }
     }
   }
 
@@ -156,10 +179,19 @@ final class PrecopyPhase {
         .setSuperstep(record.getSuperstep())
         .setDenseChannels(record.getDenseChannels())
         .setIsFinal(isFinal);
+    restartTimeout();
+    receivingWorkers.addAll(participants);
+    loggingWorkersByRound.put(round.getRound(), new HashSet<>(participants));
+    sendMessage(messages.createMessage().setCopyStates(round));
+  }
+
+  private boolean areRoundsLogged() {
+    return loggingWorkersByRound.isEmpty();
+  }
+
+  private void restartTimeout() {
     deadlineMillis =
         context.getNowMillis() + Math.min(MAX_ROUND_MILLIS, preparePhase.getTimeoutMillis());
-    awaitedWorkers.addAll(participants);
-    sendMessage(messages.createMessage().setCopyStates(round));
   }
 
   private void sendMessage(CoordinatorMessage.Builder message) {

@@ -348,8 +348,7 @@ public final class ShardPlanner {
             workerSpeeds.estimateNoise(),
             joinAmortizationSuperstepCount,
             // A further worker also takes a share of the traffic.
-            moveCosts.estimateCostMillis(
-                workerSpeeds.getSuperstepMillis(), /* checkpointMillis= */ 0));
+            moveCosts.estimateStallMillis(workerSpeeds.getSuperstepMillis()));
     List<Placement> current = convertShards(job.getShards());
     // Only a drain justifies more disk than the job's size requires.
     boolean isDrain = current.stream().anyMatch(run -> !capacities.get(run.worker()).acceptsWork());
