@@ -73,12 +73,17 @@ public final class MovePlanner {
                 balancer.balanceRuns(/* regroupsRuns= */ false, /* splitsRuns= */ false),
                 balancer.balanceRuns(/* regroupsRuns= */ true, /* splitsRuns= */ false),
                 balancer.balanceRuns(/* regroupsRuns= */ false, /* splitsRuns= */ true),
-                balancer.balanceRuns(/* regroupsRuns= */ true, /* splitsRuns= */ true))
+                balancer.balanceRuns(/* regroupsRuns= */ true, /* splitsRuns= */ true),
+                balancer.relieveStragglers(/* fraction= */ 1.0 / 3),
+                balancer.relieveStragglers(/* fraction= */ 2.0 / 3))
             .flatMap(Optional::stream)
             .filter(plan -> shouldApplyPlan(plan) && justifiesRelief(plan, reclaimed))
             .toList();
     if (plans.isEmpty() && needsDraining(current)) {
       return drainLargestFirst();
+    }
+    if (plans.stream().anyMatch(this::fitsInMemory)) {
+      plans = plans.stream().filter(this::fitsInMemory).toList();
     }
     // The model cannot tell nearly equal plans apart, and each run costs all workers something.
     double minGainMillis =
@@ -125,11 +130,18 @@ public final class MovePlanner {
   private boolean justifiesRelief(List<Placement> plan, List<Placement> reclaimed) {
     if (plan.equals(reclaimed)
         || needsDraining(current)
+        || (fitsInMemory(plan) && !fitsInMemory(reclaimed))
         || !utilizesMoreWorkers(reclaimed, currentLoads)
         || utilizesMoreWorkers(plan, new WorkerLoads(sizes, reclaimed, workers.size()))) {
       return true;
     }
     return predictNetGainMillis(plan) - predictNetGainMillis(reclaimed) > model.costMillis();
+  }
+
+  private boolean fitsInMemory(List<Placement> runs) {
+    long[] loadBytes = new WorkerLoads(sizes, runs, workers.size()).memoryBytes;
+    return IntStream.range(0, workers.size())
+        .allMatch(worker -> loadBytes[worker] <= workers.get(worker).memoryBytes());
   }
 
   private boolean needsDraining(List<Placement> runs) {

@@ -84,6 +84,28 @@ final class RunBalancer {
    * @param splitsRuns whether an overloaded worker may keep a part of a run
    */
   Optional<List<Placement>> balanceRuns(boolean regroupsRuns, boolean splitsRuns) {
+    return balanceRuns(regroupsRuns, splitsRuns, LOAD_TOLERANCE);
+  }
+
+  /**
+   * Splits only the runs of the workers whose relative overload exceeds {@code fraction} of the
+   * largest one. The other workers keep their inboxes, and so delay the move less.
+   */
+  Optional<List<Placement>> relieveStragglers(double fraction) {
+    long[] costs = new WorkerLoads(sizes, runs, workers.size()).costs;
+    double maxOverload =
+        Arrays.stream(receivers)
+            .mapToDouble(worker -> costs[worker] / getBalancedCost(worker) - 1)
+            .max()
+            .orElse(0);
+    return balanceRuns(
+        /* regroupsRuns= */ false,
+        /* splitsRuns= */ true,
+        Math.max(LOAD_TOLERANCE, fraction * maxOverload));
+  }
+
+  private Optional<List<Placement>> balanceRuns(
+      boolean regroupsRuns, boolean splitsRuns, double toleratedOverload) {
     WorkerLoads loads = new WorkerLoads(sizes, runs, workers.size());
     List<Placement> kept = new ArrayList<>();
     List<Placement> released = new ArrayList<>();
@@ -97,7 +119,7 @@ final class RunBalancer {
       int split = end;
       if (!workers.get(worker).acceptsWork() || (regroupsRuns && !isMainRun(run))) {
         split = first;
-      } else if (splitsRuns && (excessCost > LOAD_TOLERANCE * balancedCost || excessBytes > 0)) {
+      } else if (splitsRuns && (excessCost > toleratedOverload * balancedCost || excessBytes > 0)) {
         split =
             findCut(
                 first,

@@ -27,6 +27,7 @@ import org.lorvik.engine.proto.Routing;
 /** Recoveries and moves whose checkpoints are still being uploaded when further faults happen. */
 class SlowUploadTest {
   private static final int SEED_COUNT = 66;
+  private static final int AUTOMATIC_INTERVAL_SEED = 18;
   private static final int WORKER_COUNT = 8;
   private static final int SUPERSTEP_MILLIS = 300;
   private static final Workload PAGERANK =
@@ -124,9 +125,9 @@ class SlowUploadTest {
         .doesNotContainKey("failed precopy");
   }
 
-  /** The barrier waits only once four rounds are not logged. */
+  /** The fifth barrier waits, since four rounds are not logged then. */
   @ParameterizedTest
-  @CsvSource({"3, 3", "8, 4"})
+  @CsvSource({"2, 3", "8, 5"})
   void superstepsContinueWhileAJoinerLogsSlowly(int blockedSuperstepCount, int expectedCount) {
     List<Integer> supersteps = new ArrayList<>();
     long duration = MILLISECOND * (blockedSuperstepCount * SUPERSTEP_MILLIS + 250);
@@ -142,7 +143,7 @@ class SlowUploadTest {
                 cluster.queue.scheduleEvent(duration, () -> supersteps.add(getSuperstep(cluster)));
               });
         };
-    assertThat(runJob(0, PAGERANK, 3, SECOND / 10, faults))
+    assertThat(runJob(AUTOMATIC_INTERVAL_SEED, PAGERANK, 3, SECOND / 10, faults))
         .containsKey("move after supersteps")
         .doesNotContainKey("failed precopy");
     assertThat(supersteps.getLast() - supersteps.getFirst()).isEqualTo(expectedCount);

@@ -383,8 +383,8 @@ public final class MoveScheduler {
   private boolean awaitsReplacements() {
     return !isDraining
         && gainFraction < URGENT_GAIN_FRACTION
-        && !reservedShards.isEmpty()
         && membership.getUsableWorkers().size() < maxOwnerCount
+        && !preparePhase.findJoiners(plannedShards).isEmpty()
         && membership.getMillisSinceLastJoin()
             < REPLACEMENT_WAIT_FACTOR
                 * moveCosts.estimateStallMillis(workerSpeeds.getSuperstepMillis());

@@ -1,5 +1,6 @@
 package org.lorvik.engine.coordinator.rebalance;
 
+import org.lorvik.engine.job.CheckpointIntervals;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,7 +46,7 @@ final class PrecopyPhase {
   // The rounds that some workers have not logged yet, by number.
   private final Map<Integer, Set<Long>> loggingWorkersByRound = new HashMap<>();
   private final CopyStates.Builder round;
-  private int postponementCount;
+  private int remainingPostponementCount;
   private double deadlineMillis;
   private boolean hasRoundFailed;
 
@@ -64,6 +65,9 @@ final class PrecopyPhase {
     this.messages = messages;
     this.preparePhase = preparePhase;
     this.shards = shards;
+    // An explicit interval bounds the time until a new worker has its share.
+    this.remainingPostponementCount =
+        CheckpointIntervals.isAutomatic(job.getRun()) ? MAX_UNLOGGED_ROUND_COUNT : 0;
     this.newShards =
         shards.stream()
             .filter(shard -> shard.getId() >= job.getReplicated().getNextShardId())
@@ -134,15 +138,14 @@ final class PrecopyPhase {
     boolean isCommitted = isCheckpointed(getFirstSuperstep());
     boolean isFinal =
         round.getIsFinal()
-            || (isCommitted
-                && (areRoundsLogged() || postponementCount == MAX_UNLOGGED_ROUND_COUNT));
+            || (isCommitted && (areRoundsLogged() || remainingPostponementCount == 0));
     boolean hasStarted =
         round.getSuperstep() == record.getSuperstep() && round.getIsFinal() == isFinal;
     boolean canStart =
         receivingWorkers.isEmpty() && loggingWorkersByRound.size() < MAX_UNLOGGED_ROUND_COUNT;
     if (!hasStarted && canStart && (isFinal || canLeave)) {
       startRound(record, isFinal);
-      postponementCount += isCommitted && !isFinal ? 1 : 0;
+      remainingPostponementCount -= isCommitted && !isFinal ? 1 : 0;
       hasStarted = true;
     }
     // States may arrive during the next superstep, unless their shard also reads partitions that
