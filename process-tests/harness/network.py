@@ -76,8 +76,19 @@ class Bridge:
 
     def detach_hosts(self, names: Sequence[str]) -> None:
         """Makes these hosts silent at once, as the loss of their switch does."""
+        self.configure_links(names, "nomaster")
+
+    def attach_hosts(self, names: Sequence[str]) -> None:
+        self.configure_links(names, "master br0")
+
+    def delete_links(self) -> None:
+        """Allows another Bridge in the script's namespace."""
+        deletions = (f"link del veth{host.address.rpartition('.')[2]}" for host in self.hosts.values())
+        self.script_host.configure_interfaces(*deletions, "link del br0")
+
+    def configure_links(self, names: Sequence[str], setting: str) -> None:
         numbers = (self.hosts[name].address.rpartition(".")[2] for name in names)
-        self.script_host.configure_interfaces(*(f"link set veth{number} nomaster" for number in numbers))
+        self.script_host.configure_interfaces(*(f"link set veth{number} {setting}" for number in numbers))
 
     def create_host(self, number: int) -> Host:
         holder = subprocess.Popen(["unshare", "--net", "sleep", "infinity"], preexec_fn=set_parent_death_signal)

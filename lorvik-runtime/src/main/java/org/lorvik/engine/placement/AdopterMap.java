@@ -1,6 +1,5 @@
 package org.lorvik.engine.placement;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.proto.Adopters;
 import org.lorvik.engine.proto.ShardAssignment;

@@ -1,6 +1,5 @@
 package org.lorvik.engine.worker;
 
-import org.lorvik.engine.proto.Configure;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.MemoryLimitException;
 import org.lorvik.engine.job.NonceGuard;
+import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.HostProbe;
 import org.lorvik.engine.proto.IoStall;

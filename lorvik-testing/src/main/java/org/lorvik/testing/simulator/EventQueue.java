@@ -1,7 +1,7 @@
 package org.lorvik.testing.simulator;
 
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;

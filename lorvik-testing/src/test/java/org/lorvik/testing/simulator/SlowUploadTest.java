@@ -1,13 +1,12 @@
 package org.lorvik.testing.simulator;
 
-import org.lorvik.engine.protocol.Scheduler.ExecutorKind;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
 import static org.lorvik.testing.simulator.EventQueue.SECOND;
 import static org.lorvik.testing.simulator.FaultScripts.killWorkers;
 import static org.lorvik.testing.simulator.FaultScripts.runAfterEvent;
 
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.Routing;
+import org.lorvik.engine.protocol.Scheduler.ExecutorKind;
 
 /** Recoveries and moves whose checkpoints are still being uploaded when further faults happen. */
 class SlowUploadTest {
@@ -138,7 +138,11 @@ class SlowUploadTest {
               cluster,
               "precopy",
               () -> {
-                cluster.workers.getLast().process.blockExecutor(ExecutorKind.COMPUTE, duration, List::of);
+                cluster
+                    .workers
+                    .getLast()
+                    .process
+                    .blockExecutor(ExecutorKind.COMPUTE, duration, List::of);
                 supersteps.add(getSuperstep(cluster));
                 cluster.queue.scheduleEvent(duration, () -> supersteps.add(getSuperstep(cluster)));
               });

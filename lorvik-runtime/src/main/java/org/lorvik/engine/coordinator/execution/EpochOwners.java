@@ -11,7 +11,6 @@ import org.lorvik.engine.coordinator.context.ActiveJob;
 import org.lorvik.engine.coordinator.context.JobMessages;
 import org.lorvik.engine.coordinator.context.LeaderContext;
 import org.lorvik.engine.coordinator.membership.WorkerRegistry;
-import org.lorvik.engine.coordinator.metadata.PeerCheckpoints;
 import org.lorvik.engine.coordinator.rebalance.WorkerSpeeds;
 import org.lorvik.engine.coordinator.resource.JobMemory;
 import org.lorvik.engine.proto.Configure;

@@ -1,9 +1,9 @@
 package org.lorvik.engine.coordinator.failover;
 
-import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.lorvik.engine.coordinator.context.ActiveJob;

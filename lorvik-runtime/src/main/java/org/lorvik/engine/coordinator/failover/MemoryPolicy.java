@@ -1,10 +1,10 @@
 package org.lorvik.engine.coordinator.failover;
 
-import java.util.function.BooleanSupplier;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.lorvik.engine.coordinator.context.ActiveJob;
 import org.lorvik.engine.coordinator.context.LeaderContext;
 import org.lorvik.engine.coordinator.failover.Decision.Evict;

@@ -1,6 +1,5 @@
 package org.lorvik.engine.coordinator.rebalance;
 
-import org.lorvik.engine.job.CheckpointIntervals;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +13,7 @@ import org.lorvik.engine.coordinator.context.JobMessages;
 import org.lorvik.engine.coordinator.context.LeaderContext;
 import org.lorvik.engine.coordinator.membership.WorkerRegistry;
 import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.CopyStates;
 import org.lorvik.engine.proto.ShardAssignment;
