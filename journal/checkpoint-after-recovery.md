@@ -27,3 +27,16 @@ PageRank. The two changes were not timed apart, and the jobs did not alternate.
 | 125M edges per machine | 2,489, 41, 31 | 300, 84, -11, 70, 106; in another job 757, -26, 44, 55, 10 |
 
 The sum falls by a third to a half on the small graph, and by more on the large one. The price is a window of up to 8 s instead of 2 to 4, and a loss within it discards the upload.
+
+## One checkpoint for a loss and its move
+
+On 16 machines, a paced upload lengthened nine supersteps by 0.3 s each, and delayed the replacement's move, which then took a second checkpoint at once. That happened after both losses of one job.
+[Replay shards](replay-shards.md) have removed the rollback for which the first two options above were rejected, so a later upload costs only time, and only if losses exceed the parity.
+
+| Rule, with an automatic interval | Reason |
+|---|---|
+| The checkpoint after a recovery waits until its cost is within the checkpoints' share of the time since the last one | It is immediate after a rare loss, and left to the move under frequent ones. It assumes no replacement delay |
+| A long log waits for a planned move, for at most 20 s and up to 35% of its budget | The move's checkpoint releases it too |
+| A prepared move ends the pacing of an upload | It can start only after that upload |
+
+In [three jobs with a loss and a move](precopy.md#cold-joiners), the storage checkpoints fell from 3, 2 and 2 to one each.
