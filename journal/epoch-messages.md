@@ -17,3 +17,8 @@ The roofline is the placement, which every worker needs in order to address its 
 
 An owner's part has the adopter runs that it owns or adopts, the checkpoint blocks that overlap its shards, and the peer copies of its restored shards.
 The preloads and the subscription round of a move carried the checkpoint's manifest too, and never read it.
+
+## Result
+
+Serialized sizes for 1,000 workers with 32 partitions each and a storage checkpoint, without the job's specification: 171 KB per worker before, and 42.2 KB shared plus 0.6 KB of its own after.
+That is 43 MB instead of 171 MB per epoch. No epoch was timed at that size.
