@@ -11,6 +11,9 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.client.JobRequest;
@@ -18,6 +21,7 @@ import org.lorvik.client.JobState;
 import org.lorvik.testing.history.History;
 
 /** A damaged file leads to a correct recovery, or to an error that names it. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class DamagedFileTest extends FaultTestBase {
   enum Damage {
     CORRUPT,
@@ -44,6 +48,8 @@ final class DamagedFileTest extends FaultTestBase {
   /** A deleted log is absent here, because its worker keeps reading the open file. */
   @ParameterizedTest
   @CsvSource({"pagerank, CORRUPT", "pagerank, TRUNCATE", "bfs, CORRUPT", "bfs, TRUNCATE"})
+  // Last, because it leaves worker ids on the blocklist, which later tests would restart.
+  @Order(Integer.MAX_VALUE)
   void treatsDamagedLogAndReplicaAsSecondFailure(String algorithm, Damage damage) throws Exception {
     runUntil(algorithm, FAULT_SUPERSTEP);
     List<String> owners = awaitBlockedWorkers(FAULT_SUPERSTEP, 2);
