@@ -60,12 +60,15 @@ class Client:
         output_format: Literal["tsv", "csv", "parquet"] = "tsv",
         fields: Mapping[str, object] | None = None,
         name: str = "",
+        priority: int = 0,
+        max_workers: int | None = None,
         submission_key: str | None = None,
     ) -> Job:
         """Runs `program`, which is a built-in algorithm's name or a class in the local `jar`.
 
         `fields` sets other fields of the API's RunSpec by dotted path, such as `top_count` or
-        `input.partition_count`. See `submit_job` for `submission_key`.
+        `input.partition_count`. The job preempts those with a lower `priority`, and leaves the
+        workers beyond `max_workers` to the next job. See `submit_job` for `submission_key`.
         """
         if jar is None and "." not in program:
             if program not in _ALGORITHM_CLASSES:
@@ -88,11 +91,16 @@ class Client:
         # A parent sorts before its dotted children, so it cannot replace them.
         for path, value in sorted((fields or {}).items()):
             _set_field(run, path, copy.deepcopy(value))
-        spec = {
+        spec: dict[str, object] = {
             "name": name,
             "output_location": _resolve_location(output),
             "run": _resolve_locations(run),
         }
+        # The coordinator of an earlier release refuses these fields.
+        if priority != 0:
+            spec["priority"] = priority
+        if max_workers is not None:
+            spec["max_workers"] = max_workers
         return self.submit_job(spec, submission_key=submission_key)
 
     def submit_job(self, spec: Mapping[str, object], *, submission_key: str | None = None) -> Job:

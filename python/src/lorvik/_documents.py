@@ -44,6 +44,9 @@ class JobStatus(BaseModel, frozen=True, extra="allow"):
     state: JobState
     reason: str | None
     error_code: str | None = None
+    is_suspended: bool = False
+    priority: int = 0
+    max_workers: int | None = None
     superstep: int
     checkpoint_superstep: int | None
     parameters: dict[str, str]

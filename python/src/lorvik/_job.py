@@ -33,6 +33,21 @@ class Job:
         """Has no effect on an ended job, or on a publication that is not stuck."""
         self._connection.send_request("POST", f"{self._path}/cancel")
 
+    def suspend(self) -> JobStatus:
+        """Makes the job take a checkpoint and release its workers, without waiting for that.
+
+        The status has `is_suspended` unless the job is ending. Its `error_code` becomes SUSPENDED.
+        """
+        return self._post_action("suspend")
+
+    def resume(self) -> JobStatus:
+        """Returns a suspended job to the queue. Has no effect on any other job."""
+        return self._post_action("resume")
+
+    def _post_action(self, action: str) -> JobStatus:
+        document = self._connection.send_request("POST", f"{self._path}/{action}")
+        return JobStatus.model_validate(document)
+
     def follow_events(self) -> Iterator[Event]:
         """Yields each event once, from the job's start to its end."""
         index = 0

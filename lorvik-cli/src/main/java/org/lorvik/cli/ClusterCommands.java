@@ -135,13 +135,13 @@ final class ClusterCommands {
   @Command(
       name = "stop",
       description =
-          "Stops a cluster on this machine after a checkpoint of its running job. Its jobs resume"
+          "Stops a cluster on this machine after a checkpoint of each job. Its jobs resume"
               + " at the next 'cluster start'.")
   void stopCluster(@Mixin ClusterOption cluster) throws IOException, InterruptedException {
     ClusterDirectory directory = ClusterDirectory.findExisting(cluster.path);
     FinalCheckpoint.awaitCheckpoint(
-            directory, () -> System.err.println("Waiting for a checkpoint of the running job"))
-        .ifPresent(cause -> System.err.println("A running job may repeat supersteps: " + cause));
+            directory, () -> System.err.println("Waiting for the checkpoints of the jobs"))
+        .ifPresent(cause -> System.err.println("A job may repeat supersteps: " + cause));
     int count = new LocalCluster(directory).stopCluster();
     System.err.println(
         count == 0 ? "The cluster is not running" : "Stopped " + count + " processes");

@@ -1,5 +1,6 @@
 package org.lorvik.cli;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.lorvik.client.JobEvent;
@@ -15,10 +16,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "job",
-    description = "Lists, inspects, follows and cancels a cluster's jobs.",
+    description = "Lists, inspects, follows, suspends and cancels a cluster's jobs.",
     synopsisSubcommandLabel = "COMMAND")
 final class JobCommands {
   private static final String JSON_HELP = "Print JSON.";
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   /** The arguments of the commands that address one job. */
   static final class JobArguments {
@@ -93,19 +95,65 @@ final class JobCommands {
   }
 
   @Command(
+      name = "suspend",
+      description =
+          "Makes a job take a checkpoint and release its workers, and waits for that. Exits with 1"
+              + " if the job ends first.")
+  void suspendJob(@Mixin JobArguments job) throws InterruptedException {
+    LorvikClient client = job.cluster.createClient();
+    JobStatus status = client.suspendJob(job.id);
+    String printedReason = null;
+    while (status.isSuspended() && !"SUSPENDED".equals(status.errorCode())) {
+      if (status.reason() != null && !status.reason().equals(printedReason)) {
+        printedReason = status.reason();
+        System.err.println("Job " + job.id + " is " + status.state() + ": " + printedReason);
+      }
+      Thread.sleep(POLL_INTERVAL);
+      status = client.getJobOverview(job.id);
+    }
+    printJson(job, status);
+    if (!status.isSuspended()) {
+      throw new LorvikException(
+          "job " + job.id + " is " + status.state() + " and cannot be suspended");
+    }
+    System.err.println("Job " + job.id + " is " + status.reason());
+  }
+
+  @Command(
+      name = "resume",
+      description =
+          "Returns a suspended job to the queue. Exits with 1 if it has failed or is cancelled.")
+  void resumeJob(@Mixin JobArguments job) throws InterruptedException {
+    JobStatus status = job.cluster.createClient().resumeJob(job.id);
+    printJson(job, status);
+    if (status.state() == JobState.FAILED || status.state() == JobState.CANCELLED) {
+      throw new LorvikException(
+          "job " + job.id + " is " + status.state() + " and cannot be resumed");
+    }
+    System.err.println(
+        "Job "
+            + job.id
+            + (status.state() == JobState.COMPLETED ? " has completed" : " is resumed"));
+  }
+
+  @Command(
       name = "cancel",
       description = "Cancels a job. Exits with 1 if it has already completed or failed.")
   void cancelJob(@Mixin JobArguments job) throws InterruptedException {
     LorvikClient client = job.cluster.createClient();
     client.cancelJob(job.id);
     JobStatus status = client.waitForJob(job.id);
-    if (job.isJson) {
-      System.out.println(Json.GSON.toJson(status));
-    }
+    printJson(job, status);
     if (status.state() != JobState.CANCELLED) {
       throw new LorvikException(
           "job " + job.id + " is " + status.state() + " and cannot be cancelled");
     }
     System.err.println("Cancelled job " + job.id);
+  }
+
+  private static void printJson(JobArguments job, JobStatus status) {
+    if (job.isJson) {
+      System.out.println(Json.GSON.toJson(status));
+    }
   }
 }

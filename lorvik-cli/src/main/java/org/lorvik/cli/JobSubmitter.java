@@ -44,6 +44,19 @@ final class JobSubmitter {
   private @Nullable String name;
 
   @Option(
+      names = "--priority",
+      paramLabel = "N",
+      description = "A job preempts those with a lower priority. Default: 0.")
+  private int priority;
+
+  @Option(
+      names = "--max-workers",
+      paramLabel = "N",
+      converter = Converters.PositiveInteger.class,
+      description = "Use at most N workers, and leave the others to the next job. Default: all.")
+  private int maxWorkerCount;
+
+  @Option(
       names = "--submission-key",
       paramLabel = "KEY",
       description =
@@ -56,6 +69,15 @@ final class JobSubmitter {
       throws IOException, InterruptedException {
     if (name != null) {
       request.setName(name);
+    }
+    if (priority != 0) {
+      request.setPriority(priority);
+    }
+    if (maxWorkerCount > 0) {
+      checkUsage(
+          maxWorkerCount >= minWorkerCount,
+          "--min-workers " + minWorkerCount + " exceeds --max-workers " + maxWorkerCount);
+      request.setMaxWorkers(maxWorkerCount);
     }
     if (submissionKey != null) {
       checkUsage(!submissionKey.isBlank(), "--submission-key is empty");

@@ -21,7 +21,8 @@ final class StatusText {
 
   static String formatJobs(List<JobStatus> jobs) {
     List<List<Object>> rows = new ArrayList<>();
-    rows.add(List.of("JOB", "STATE", "PROGRAM", "SUPERSTEP", "SUBMITTED", "OUTPUT", "NAME"));
+    rows.add(
+        List.of("JOB", "STATE", "PROGRAM", "SUPERSTEP", "SUBMITTED", "OUTPUT", "PRIORITY", "NAME"));
     for (JobStatus job : jobs) {
       rows.add(
           List.of(
@@ -31,6 +32,7 @@ final class StatusText {
               formatSuperstep(job.superstep()),
               Instant.ofEpochSecond(job.submitTimeMs() / 1000),
               job.output(),
+              job.priority(),
               Objects.toString(job.name(), "-")));
     }
     return formatTable(rows);
@@ -59,6 +61,12 @@ final class StatusText {
     }
     rows.add(List.of("state", job.state() + (job.reason() == null ? "" : ": " + job.reason())));
     rows.add(List.of("program", getProgramName(job)));
+    if (job.priority() != 0) {
+      rows.add(List.of("priority", job.priority()));
+    }
+    if (job.maxWorkers() != null) {
+      rows.add(List.of("max workers", job.maxWorkers()));
+    }
     if (job.stage() != null) {
       rows.add(List.of("stage", formatStage(job.stage())));
     }
@@ -118,7 +126,8 @@ final class StatusText {
             "LOG",
             "PARTITIONS",
             "VERSION",
-            "DOMAIN"));
+            "DOMAIN",
+            "JOB"));
     for (ClusterStatus.Worker worker : cluster.workers()) {
       workerRows.add(
           List.of(
@@ -135,7 +144,8 @@ final class StatusText {
               (worker.metrics().getOrDefault("log_bytes", 0L) >> 20) + " MiB",
               worker.partitions().size(),
               Objects.toString(worker.version(), "-"),
-              Objects.toString(worker.failureDomain(), "-")));
+              Objects.toString(worker.failureDomain(), "-"),
+              Objects.toString(worker.job(), "-")));
     }
     return formatTable(coordinatorRows)
         + "\n\n"

@@ -15,7 +15,8 @@ public record ClusterStatus(List<Coordinator> coordinators, List<Worker> workers
 
   /**
    * A live worker, the last incarnation of a lost one, or one that the leader refuses with the
-   * cause {@code refusal}. A 0.1.0 leader reports no {@code version}.
+   * cause {@code refusal}. {@code job} is the id of the job that has the worker, if any. A 0.1.0
+   * leader reports no {@code version}.
    */
   public record Worker(
       String id,
@@ -30,6 +31,7 @@ public record ClusterStatus(List<Coordinator> coordinators, List<Worker> workers
       long memoryBytes,
       Map<String, Long> metrics,
       List<Integer> partitions,
+      @Nullable String job,
       @Nullable String version,
       @Nullable String refusal) {}
 }

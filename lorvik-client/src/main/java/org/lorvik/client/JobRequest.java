@@ -51,6 +51,16 @@ public final class JobRequest {
     return setField("name", name);
   }
 
+  /** Makes the job preempt those with a lower priority. The default is 0. */
+  public JobRequest setPriority(int priority) {
+    return setField("priority", priority);
+  }
+
+  /** Limits the job to {@code count} workers, so that other jobs can run on the rest. */
+  public JobRequest setMaxWorkers(int count) {
+    return setField("max_workers", count);
+  }
+
   /** Makes a submission return the job that has this key already. The default is a random key. */
   public JobRequest setSubmissionKey(String key) {
     return setField("submission_key", key);

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param errorCode the stable name of the cause, such as {@code INSUFFICIENT_WORKERS}, if the job
  *     is paused or has failed. Later releases may add codes.
  * @param lacksMemory whether the job is paused until the workers have more free memory
+ * @param isSuspended whether a client has suspended the job. It runs until its next checkpoint, and
+ *     then has the error code {@code SUSPENDED}.
+ * @param maxWorkers the job's limit, or null if it uses all workers that it can get
  * @param superstep the last completed superstep, or -1 before the first
  * @param checkpointSuperstep the last committed checkpoint, or null before the first
  * @param action {@code run}, {@code import} or {@code generate}
@@ -32,6 +35,9 @@ public record JobStatus(
     @Nullable String reason,
     @Nullable String errorCode,
     boolean lacksMemory,
+    boolean isSuspended,
+    int priority,
+    @Nullable Integer maxWorkers,
     int superstep,
     @Nullable Integer checkpointSuperstep,
     String action,

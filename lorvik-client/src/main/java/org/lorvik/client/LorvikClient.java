@@ -143,13 +143,27 @@ public final class LorvikClient {
     connection.sendRequest(Request.withoutBody("POST", getJobPath(jobId) + "/cancel"), timeout);
   }
 
+  /**
+   * Makes the job take a checkpoint at its next barrier and release its workers. Returns its status
+   * without waiting for that. {@link JobStatus#isSuspended} is false if the job is already ending.
+   */
+  public JobStatus suspendJob(String jobId) throws InterruptedException {
+    return sendRequest(
+        Request.withoutBody("POST", getJobPath(jobId) + "/suspend"), JobStatus.class);
+  }
+
+  /** Returns a suspended job to the queue, and returns its status. Ignores any other job. */
+  public JobStatus resumeJob(String jobId) throws InterruptedException {
+    return sendRequest(Request.withoutBody("POST", getJobPath(jobId) + "/resume"), JobStatus.class);
+  }
+
   public ClusterStatus getClusterStatus() throws InterruptedException {
     return sendRequest(Request.withoutBody("GET", "cluster"), ClusterStatus.class);
   }
 
   /**
-   * Makes the running job take a checkpoint at its next barrier and wait there, until 5 s after the
-   * last call. Returns whether further calls would save no more of its work.
+   * Makes each job take a checkpoint at its next barrier and wait there, until 5 s after the last
+   * call. Returns whether further calls would save no more work.
    */
   public boolean holdCluster() throws InterruptedException {
     return sendRequest(Request.withoutBody("POST", "hold"), JsonObject.class)

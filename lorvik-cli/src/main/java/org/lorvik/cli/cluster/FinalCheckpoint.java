@@ -2,14 +2,17 @@ package org.lorvik.cli.cluster;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.lorvik.client.ClusterFile;
+import org.lorvik.client.JobState;
 import org.lorvik.client.LorvikClient;
 import org.lorvik.client.LorvikException;
 import org.lorvik.engine.process.WorkerOptions;
 
-/** Saves the completed supersteps of a local cluster's running job, before the cluster stops. */
+/** Saves the completed supersteps of a local cluster's jobs, before the cluster stops. */
 public final class FinalCheckpoint {
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -17,7 +20,7 @@ public final class FinalCheckpoint {
 
   private FinalCheckpoint() {}
 
-  /** Returns why the job may repeat supersteps. {@code onWait} runs once if the wait is long. */
+  /** Returns why jobs may repeat supersteps. {@code onWait} runs once if the wait is long. */
   public static Optional<String> awaitCheckpoint(ClusterDirectory directory, Runnable onWait)
       throws IOException, InterruptedException {
     Set<String> liveIds = directory.findLiveProcesses().keySet();
@@ -48,7 +51,14 @@ public final class FinalCheckpoint {
       }
       Thread.sleep(POLL_INTERVAL);
     }
-    return Optional.empty();
+    String unsavedJobs =
+        client.listJobs().stream()
+            .filter(job -> job.state() == JobState.PAUSED)
+            .filter(
+                job -> job.superstep() > Objects.requireNonNullElse(job.checkpointSuperstep(), -1))
+            .map(job -> job.id() + " cannot take a checkpoint (" + job.reason() + ")")
+            .collect(Collectors.joining("; "));
+    return unsavedJobs.isEmpty() ? Optional.empty() : Optional.of(unsavedJobs);
   }
 
   private static long estimateSuperstepMillis(LorvikClient client) throws InterruptedException {

@@ -23,14 +23,17 @@ public interface ClientRequests {
   /** Cancels the job, unless it has ended or its output is being published. */
   CompletableFuture<Void> cancelJob(String jobId);
 
+  /** Commits that the job is suspended, or is not. A job with an outcome ignores that. */
+  CompletableFuture<Void> setSuspended(String jobId, boolean isSuspended);
+
   /** Moves the worker's partitions to other workers, and assigns it no more work. */
   CompletableFuture<Void> drainWorker(String workerId);
 
   /**
-   * Makes the running job take a storage checkpoint at its next barrier and wait there, until a few
-   * seconds after the last call. Returns whether further calls would save no more of its work.
+   * Makes each job take a storage checkpoint at its next barrier and wait there, until a few
+   * seconds after the last call. Returns whether further calls would save no more work.
    */
-  boolean holdActiveJob();
+  boolean holdJobs();
 
   /** Returns the jobs in submission order, without their partitions. */
   List<JobStatus> listJobs();

@@ -3,6 +3,7 @@ package org.lorvik.engine.coordinator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.coordinator.context.ActiveJob;
 import org.lorvik.engine.coordinator.context.CoordinatorConfig;
 import org.lorvik.engine.coordinator.context.LeaderContext;
@@ -48,7 +49,7 @@ final class ClusterInitializer {
    * files.
    */
   void finishDecidedJob() {
-    ReplicatedJob job = cluster.getActiveJob();
+    ReplicatedJob job = findActiveJob();
     if (cluster.getInstanceId().isEmpty() && job != null && job.hasOutcome() && !isFinishProposed) {
       isFinishProposed = true;
       new ActiveJob(context, job)
@@ -56,6 +57,11 @@ final class ClusterInitializer {
               Command.newBuilder().setFinishJob(job.getOutcome().getFinalState()),
               () -> isFinishProposed = false);
     }
+  }
+
+  /** Without an instance id, no scheduler activates a second job. */
+  private @Nullable ReplicatedJob findActiveJob() {
+    return cluster.getAllocations().listActiveJobs().stream().findFirst().orElse(null);
   }
 
   private void startAttempt(String newId, Runnable onApplied) {
@@ -74,7 +80,7 @@ final class ClusterInitializer {
 
   private void handleFailure(Failure failure) {
     LOGGER.error("cannot write to the cluster's storage: {}", failure.getMessage());
-    ReplicatedJob job = cluster.getActiveJob();
+    ReplicatedJob job = findActiveJob();
     if (job != null) {
       boolean isDenied = failure.getAccessError() == Failure.AccessError.DENIED_ACCESS;
       failures

@@ -62,7 +62,9 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
   @Override
   public void applyCommand(Command command) {
     ReplicatedJob job =
-        command.hasRemoveWorker() ? state.getActiveJob() : state.findJob(command.getJobId());
+        command.hasRemoveWorker()
+            ? state.getAllocations().findJobOfWorker(command.getRemoveWorker().getIncarnation())
+            : state.findJob(command.getJobId());
     int eventCount = job == null ? 0 : job.getHistory().getEventCount();
     state.applyCommand(command);
     if (command.hasInitializeCluster()) {
@@ -181,6 +183,14 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
   }
 
   @Override
+  public CompletableFuture<Void> setSuspended(String jobId, boolean isSuspended) {
+    Leader current = getLeader();
+    CompletableFuture<Void> request = openRequest();
+    current.setSuspended(jobId, isSuspended, () -> completeRequest(request, null));
+    return request;
+  }
+
+  @Override
   public CompletableFuture<Void> drainWorker(String workerId) {
     Leader current = getLeader();
     for (WorkerInfo worker : current.getLiveWorkers()) {
@@ -194,8 +204,8 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
   }
 
   @Override
-  public boolean holdActiveJob() {
-    return getLeader().holdActiveJob();
+  public boolean holdJobs() {
+    return getLeader().holdJobs();
   }
 
   @Override

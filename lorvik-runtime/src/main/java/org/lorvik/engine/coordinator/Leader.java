@@ -103,8 +103,8 @@ final class Leader {
     membership.drainWorker(incarnation, onApplied);
   }
 
-  boolean holdActiveJob() {
-    return jobs.holdActiveJob();
+  boolean holdJobs() {
+    return jobs.holdJobs();
   }
 
   void submitJob(JobSpec spec, Runnable onApplied) {
@@ -114,6 +114,11 @@ final class Leader {
           mounts.recordLinkTargets(spec);
           onApplied.run();
         });
+  }
+
+  void setSuspended(String jobId, boolean isSuspended, Runnable onApplied) {
+    context.proposeCommand(
+        Command.newBuilder().setJobId(jobId).setSetSuspended(isSuspended), onApplied);
   }
 
   /** Runs {@code onDecided} once the job has ended, or once it is certain to complete. */

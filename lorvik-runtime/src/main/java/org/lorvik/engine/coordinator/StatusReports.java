@@ -52,14 +52,15 @@ final class StatusReports {
         .setId(job.getId())
         .setSpec(job.getSpec())
         .setState(job.getState().getState())
-        .setReason(reason.isEmpty() && driver != null ? driver.describeStall() : reason)
+        .setReason(reason.isEmpty() ? jobs.describeWait(job) : reason)
         .setErrorCode(job.getState().getErrorCode())
         .setSuperstep(totals.getSuperstep())
         .setCheckpointSuperstep(job.getCheckpointSuperstep())
         .putAllSummary(job.getSummary())
         .addAllTopValues(job.getTopValues())
         .setEventTotals(job.getEventTotals())
-        .setIsActive(job.equals(state.getActiveJob()))
+        .setIsActive(state.getAllocations().isActive(job))
+        .setIsSuspended(job.isSuspended())
         .setLacksMemory(
             job.getState().getState() == JobState.PAUSED && driver != null && driver.lacksMemory())
         .setStageName(stage.getName())
@@ -94,12 +95,10 @@ final class StatusReports {
   }
 
   List<WorkerStatus> describeWorkers() {
-    ReplicatedJob job = state.getActiveJob();
     Map<Long, List<ShardAssignment>> shardsByOwner =
-        job == null
-            ? Map.of()
-            : job.getShards().stream()
-                .collect(Collectors.groupingBy(ShardAssignment::getIncarnation));
+        state.getAllocations().listActiveJobs().stream()
+            .flatMap(job -> job.getShards().stream())
+            .collect(Collectors.groupingBy(ShardAssignment::getIncarnation));
     Map<String, WorkerStatus> refusedById = registrar.getRefusedWorkers();
     Stream<WorkerInfo> lostWorkers =
         state.getLostWorkers().stream().filter(worker -> !refusedById.containsKey(worker.getId()));
@@ -108,8 +107,10 @@ final class StatusReports {
             .map(
                 worker -> {
                   long incarnation = worker.getIncarnation();
+                  ReplicatedJob job = state.getAllocations().findJobOfWorker(incarnation);
                   return WorkerStatus.newBuilder()
                       .setInfo(worker)
+                      .setJobId(job != null && membership.isLive(incarnation) ? job.getId() : "")
                       .setAlive(membership.isLive(incarnation))
                       .setDraining(state.isDraining(incarnation))
                       .addAllShards(

@@ -111,7 +111,7 @@ final class WorkerJob {
     return channel.getJobNumber();
   }
 
-  /** Returns {@link Long#MAX_VALUE} before the first configuration. */
+  /** Returns {@link Long#MAX_VALUE} before the first configuration or preload. */
   long getFirstEpoch() {
     return firstEpoch;
   }
@@ -141,6 +141,9 @@ final class WorkerJob {
     taskExecutor.handleMessage(message);
     if (message.hasRunTask() || message.hasCancelAttempt() || message.hasResumeTasks()) {
       return;
+    }
+    if (message.hasConfigure() || message.hasPreload()) {
+      firstEpoch = Math.min(firstEpoch, message.getEpoch());
     }
     if (message.hasConfigure()) {
       if (epoch == null || message.getEpoch() > epoch.getNumber()) {
@@ -296,7 +299,6 @@ final class WorkerJob {
 
   private void startEpoch(CoordinatorMessage message) {
     closeEpoch();
-    firstEpoch = Math.min(firstEpoch, message.getEpoch());
     program.setProgramHeap(message.getConfigure().getProgramHeap());
     move.startEpoch(message.getConfigure());
     WorkerEpoch newEpoch =

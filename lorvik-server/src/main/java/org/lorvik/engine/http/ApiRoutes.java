@@ -90,7 +90,7 @@ final class ApiRoutes {
     addRoute("GET leader", (_, _) -> confirmLeader());
     addRoute("GET coordinators", (_, _) -> listCoordinators());
     addRoute("GET cluster", (_, _) -> getClusterStatus());
-    addRoute("POST hold", (_, _) -> Map.of("is_saved", readLeader(ClientRequests::holdActiveJob)));
+    addRoute("POST hold", (_, _) -> Map.of("is_saved", readLeader(ClientRequests::holdJobs)));
     addRoute("POST workers/{id}/drain", (_, id) -> drainWorker(id));
     addRoute("GET jobs", (_, _) -> listJobs());
     addRoute("POST jobs", (exchange, _) -> submitJob(exchange));
@@ -99,6 +99,8 @@ final class ApiRoutes {
     addRoute("GET jobs/{id}/partition_ranges", (_, id) -> listPartitionRanges(id));
     addRoute("GET jobs/{id}/events", this::pollEvents);
     addRoute("POST jobs/{id}/cancel", (_, id) -> cancelJob(id));
+    addRoute("POST jobs/{id}/suspend", (_, id) -> setSuspended(id, /* isSuspended= */ true));
+    addRoute("POST jobs/{id}/resume", (_, id) -> setSuspended(id, /* isSuspended= */ false));
     addRoute("PUT jars/{id}", this::storeJar);
   }
 
@@ -301,6 +303,13 @@ final class ApiRoutes {
       checkMark(UNMARKED_CANCELLATION, /* acceptsAnyMarkOfTerm= */ isRepeated);
     }
     return Map.of();
+  }
+
+  private Object setSuspended(String jobId, boolean isSuspended) throws InterruptedException {
+    if (getJobStatus(jobId, false).getIsSuspended() != isSuspended) {
+      writeLeader(requests -> requests.setSuspended(jobId, isSuspended));
+    }
+    return StatusDocuments.convertJob(getJobStatus(jobId, false));
   }
 
   private Object drainWorker(String workerId) throws InterruptedException {

@@ -41,6 +41,11 @@ final class JobSpecParser {
     checkCondition(
         NAME_PATTERN.matcher(spec.getName()).matches(),
         "name must have at most 200 characters, and no control character");
+    checkNonNegative("max_workers", spec.getMaxWorkers());
+    checkCondition(
+        spec.getMaxWorkers() == 0 || spec.getMaxWorkers() >= spec.getRun().getMinWorkers(),
+        "min_workers %d exceeds max_workers %d"
+            .formatted(spec.getRun().getMinWorkers(), spec.getMaxWorkers()));
     spec.setOutputLocation(
         Locations.normalizeWritableLocation(
             normalizeLocation("output_location", spec.getOutputLocation())));

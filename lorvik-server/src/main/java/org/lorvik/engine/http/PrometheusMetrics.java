@@ -25,8 +25,7 @@ import org.lorvik.engine.protocol.MemberStatus;
 final class PrometheusMetrics {
   static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
-  /** {@code activeJob} has at most one element. */
-  record Snapshot(List<JobStatus> jobs, List<JobStatus> activeJob, List<WorkerStatus> workers) {
+  record Snapshot(List<JobStatus> jobs, List<JobStatus> activeJobs, List<WorkerStatus> workers) {
     static Snapshot readSnapshot(ClientRequests requests) {
       List<JobStatus> jobs = requests.listJobs();
       return new Snapshot(
@@ -145,7 +144,7 @@ final class PrometheusMetrics {
 
   private void addActiveJob(Snapshot snapshot) {
     // Prometheus reserves the label "job" for the scrape configuration.
-    var group = new Group<>("job_", "job_id", snapshot.activeJob(), JobStatus::getId);
+    var group = new Group<>("job_", "job_id", snapshot.activeJobs(), JobStatus::getId);
     group.addMetric("superstep", "The last completed superstep, or -1.", JobStatus::getSuperstep);
     group.addMetric(
         "checkpoint_superstep", "The last checkpoint, or -1.", JobStatus::getCheckpointSuperstep);

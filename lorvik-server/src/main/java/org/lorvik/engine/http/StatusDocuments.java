@@ -69,6 +69,9 @@ final class StatusDocuments {
         convertText(job.getReason()),
         convertErrorCode(job.getState(), job.getErrorCode()),
         job.getLacksMemory(),
+        job.getIsSuspended(),
+        spec.getPriority(),
+        spec.getMaxWorkers() == 0 ? null : spec.getMaxWorkers(),
         job.getSuperstep(),
         convertCheckpoint(job.getCheckpointSuperstep()),
         spec.hasRun() ? "run" : spec.hasGenerate() ? "generate" : "import",
@@ -199,6 +202,7 @@ final class StatusDocuments {
         info.getMemoryBytes(),
         metrics,
         expandShards(worker.getShardsList()),
+        convertText(worker.getJobId()),
         ProductVersion.resolveVersion(info.getVersion()),
         convertText(worker.getRefusal()));
   }

@@ -212,7 +212,12 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
   }
 
   @Override
-  public boolean holdActiveJob() {
+  public CompletableFuture<Void> setSuspended(String jobId, boolean isSuspended) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean holdJobs() {
     return true;
   }
 

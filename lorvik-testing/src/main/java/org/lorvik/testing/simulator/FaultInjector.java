@@ -102,7 +102,7 @@ final class FaultInjector {
             each.leaveCluster(duration, () -> restartWorker(each, duration));
           } else if (leader != null) {
             var _ = leader.coordinator.drainWorker(each.getId());
-            var _ = duration % 2 == 0 && leader.coordinator.holdActiveJob();
+            var _ = duration % 2 == 0 && leader.coordinator.holdJobs();
           }
           queue.scheduleEvent(duration, () -> restartWorker(each, duration));
         }

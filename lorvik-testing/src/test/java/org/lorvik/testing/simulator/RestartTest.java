@@ -279,7 +279,7 @@ class RestartTest {
   }
 
   private static void holdJob(Cluster cluster, Runnable onSaved) {
-    if (getLeader(cluster).holdActiveJob()) {
+    if (getLeader(cluster).holdJobs()) {
       onSaved.run();
     } else {
       cluster.queue.scheduleEvent(100 * MILLISECOND, () -> holdJob(cluster, onSaved));

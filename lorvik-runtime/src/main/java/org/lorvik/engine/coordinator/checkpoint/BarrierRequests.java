@@ -31,6 +31,7 @@ public final class BarrierRequests {
   private final Set<Long> noticedOwners = new HashSet<>();
   private int minCheckpointSuperstep = -1;
   private long holdEndMillis = Long.MIN_VALUE;
+  private boolean isUnloadRequested;
 
   public BarrierRequests(
       ActiveJob job,
@@ -60,9 +61,27 @@ public final class BarrierRequests {
     return minCheckpointSuperstep;
   }
 
-  /** Returns whether the job must not leave its barrier. */
+  public boolean hasHoldLease() {
+    return context.getNowMillis() < holdEndMillis;
+  }
+
+  /** Sets whether the job should unload its partitions, for which it must be held and saved. */
+  public void setUnloadRequested(boolean isRequested) {
+    isUnloadRequested = isRequested;
+  }
+
+  public boolean isUnloadRequested() {
+    return isUnloadRequested;
+  }
+
+  /** Returns whether the job must not leave the barrier after its last superstep. */
   public boolean requiresHold() {
-    return context.getNowMillis() < holdEndMillis || isLastBarrierOfOwner();
+    return isUnloadRequested || requiresHoldInRedo();
+  }
+
+  /** Returns whether the job must not leave even a barrier at which it could not unload. */
+  public boolean requiresHoldInRedo() {
+    return hasHoldLease() || isLastBarrierOfOwner();
   }
 
   /**
@@ -75,7 +94,7 @@ public final class BarrierRequests {
   /** Returns whether a leaving owner has no successor, or may exit before another checkpoint. */
   public boolean isLastBarrierOfOwner() {
     return !listLeavingOwners().isEmpty()
-        && (workers.areAllDraining()
+        && (workers.areAllDraining(job.getReplicated())
             || !fitsIntoNotices(
                 FIXED_MARGIN_MILLIS
                     + SUPERSTEP_MARGIN_FACTOR * getLastSuperstepMillis()

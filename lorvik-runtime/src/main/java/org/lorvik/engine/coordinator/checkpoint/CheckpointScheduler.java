@@ -286,7 +286,11 @@ public final class CheckpointScheduler {
 
   private void initializeCosts() {
     boolean isOnOneHost =
-        membership.getLiveWorkers().stream().map(WorkerInfo::getHost).distinct().count() == 1;
+        membership.getLiveWorkers(job.getReplicated()).stream()
+                .map(WorkerInfo::getHost)
+                .distinct()
+                .count()
+            == 1;
     double storageMillis =
         FIXED_COST_MILLIS
             + (double) job.getGraph().getVertexCount()

@@ -101,6 +101,10 @@ public final class Timeouts {
   public static final long INITIALIZATION_RETRY_DELAY_MILLIS = 1000;
   // Only a drain preempts a running job, so a worker's restart must not reorder the queue.
   public static final long BACKFILL_DELAY_MILLIS = 5000;
+
+  /** Until a job that has yielded because of its own pause may take workers from another again. */
+  public static final Backoff YIELD_BACKOFF = new Backoff(10_000, 2, 600_000);
+
   public static final long CLAIM_WRITE_TIMEOUT_MILLIS = 10_000;
   public static final long JOB_STOP_TIMEOUT_MILLIS = 5000;
   // The job then ends while its deletion continues, so that a hung mount cannot block the queue.

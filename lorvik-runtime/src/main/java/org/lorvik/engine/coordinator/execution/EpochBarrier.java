@@ -143,6 +143,21 @@ final class EpochBarrier {
         && job.getReplicated().getCheckpointSuperstep() == progress.getMinSuperstep();
   }
 
+  /** Returns whether the storage checkpoint has all that the shards have computed. */
+  boolean canUnloadPartitions() {
+    ReplicatedJob data = job.getReplicated();
+    return data.getRecoveringShards().isEmpty()
+        && data.getCheckpointSuperstep() == records.getCount() - 1
+        && (isSynced() ? isHeld : loadsAllShards());
+  }
+
+  /** Returns whether this epoch is the first one, or follows the unload of all partitions. */
+  boolean loadsAllShards() {
+    return !isRecovering()
+        && job.getReplicated().getHandover().getShardIdsList().isEmpty()
+        && job.getShards().stream().allMatch(shard -> shard.getId() >= firstNewShardId);
+  }
+
   /** Returns the epoch that follows this one without a failure: a move, or the end of a replay. */
   Optional<StartEpoch.Builder> findNextEpoch() {
     if (isReplayComplete()) {
@@ -374,7 +389,9 @@ final class EpochBarrier {
     phase = Supersteps.RUNNING;
     long nowNanos = context.getNowNanos();
     records.adoptRecords(syncing.getUncommittedRecords());
-    records.markLoaded();
+    if (records.getCount() == 0 || loadsAllShards()) {
+      records.markLoaded();
+    }
     syncedSuperstep =
         job.getShards().stream()
             .mapToInt(shard -> progress.getCompletedSuperstep(shard.getId()))
@@ -427,7 +444,8 @@ final class EpochBarrier {
         && nextSuperstep == minSuperstep + 1
         && nextSuperstep < records.getCount()
         && progress.isAtBarrier()) {
-      if (requests.requiresHold() || planSharedRecovery(/* canAwaitBarrier= */ false).isPresent()) {
+      if (requests.requiresHoldInRedo()
+          || planSharedRecovery(/* canAwaitBarrier= */ false).isPresent()) {
         holdBarrier(minSuperstep);
         phase = Supersteps.BLOCKED;
         return;

@@ -40,6 +40,7 @@ import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.StartEpoch;
+import org.lorvik.engine.proto.UnloadPartitions;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 
@@ -120,7 +121,7 @@ final class EpochDriver {
   List<Long> findDrainableOwners() {
     List<ShardAssignment> shards = job.getShards();
     return !cluster.hasDrainingOwner(shards)
-            || (membership.getUsableWorkers().isEmpty()
+            || (membership.getUsableWorkers(job.getReplicated()).isEmpty()
                 && (factory.getRequests().listLeavingOwners().isEmpty() || !canSaveWork()))
         ? List.of()
         : shards.stream()
@@ -135,17 +136,28 @@ final class EpochDriver {
     if (isSavedAndHeld() && requests.isLastBarrierOfOwner()) {
       return false;
     }
-    return !membership.areAllDraining()
+    return !membership.areAllDraining(job.getReplicated())
         || canSaveWork()
         || (hasConnectedEpoch()
-            && job.getReplicated().equals(cluster.getActiveJob())
+            && cluster.getAllocations().isActive(job.getReplicated())
             && requests.expectsBarrier());
   }
 
-  /** Holds the job at its next barrier, and returns whether waiting would save no more work. */
-  boolean holdJob() {
-    factory.getRequests().renewHold();
-    return isSavedAndHeld() || !canSaveWork();
+  BarrierRequests getRequests() {
+    return factory.getRequests();
+  }
+
+  /** Returns whether a hold would add supersteps to the storage checkpoint. */
+  boolean hasUnsavedSupersteps() {
+    return job.getReplicated().getCheckpointSuperstep() < records.getCount() - 1
+        && !isSavedAndHeld();
+  }
+
+  /** A worker that has run a later epoch of another job would drop the frames of this one. */
+  void handleNewWorkers() {
+    if (machine.getState() instanceof Running && canEndEpoch()) {
+      machine.enterState(new Planning());
+    }
   }
 
   private boolean isSavedAndHeld() {
@@ -243,6 +255,23 @@ final class EpochDriver {
         });
   }
 
+  private void unloadPartitions() {
+    endEpoch();
+    proposeCommand(
+        Command.newBuilder()
+            .setUnloadPartitions(
+                UnloadPartitions.newBuilder()
+                    .addAllComputeCounts(job.getComputeCounts().getTotalCounts(job.getShards()))),
+        () -> {
+          memory.clearShortages();
+          for (WorkerInfo worker : membership.getLiveWorkers()) {
+            long incarnation = worker.getIncarnation();
+            membership.sendMessage(incarnation, messages.createResetMessage(incarnation));
+          }
+          return new Planning();
+        });
+  }
+
   /** Enters the state that {@code onApplied} returns, unless the job is finishing by then. */
   private void proposeCommand(Command.Builder command, Supplier<ExecutionState> onApplied) {
     machine.enterState(new Committing());
@@ -271,6 +300,10 @@ final class EpochDriver {
       jarCopy = JarCopy.NO_FAILURE;
     }
 
+    if (getRequests().isUnloadRequested() && current.canUnloadPartitions()) {
+      unloadPartitions();
+      return;
+    }
     Optional<WorkerInfo> releasingWorker = memory.findReleasingWorker();
     Optional<ShardPlanner.Plan> sharedRecovery =
         isPaused ? Optional.empty() : current.findSharedRecovery();
@@ -309,7 +342,8 @@ final class EpochDriver {
       job.proposeState(JobState.RECOVERING, recoveryReason);
     } else {
       recoveryReason = "";
-      boolean isLoading = records.getCount() == 0 && !current.isSynced();
+      boolean isLoading =
+          !current.isSynced() && (records.getCount() == 0 || current.loadsAllShards());
       job.proposeState(
           isLoading
               ? JobState.LOADING
@@ -352,7 +386,10 @@ final class EpochDriver {
         shards.stream()
             .filter(memory::isAbandoned)
             .anyMatch(job.getReplicated().getRecoveringShards()::contains);
-    boolean isRecovery = !shards.isEmpty() && (hasLostShard || restoresAll || hasAbandonedShard);
+    boolean isRecovery =
+        !shards.isEmpty()
+            && !job.getReplicated().isUnloaded()
+            && (hasLostShard || restoresAll || hasAbandonedShard);
     if (discardsCheckpoint) {
       recoveryReason =
           "recomputing every partition from "

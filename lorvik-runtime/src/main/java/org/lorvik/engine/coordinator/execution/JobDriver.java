@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.coordinator.commit.JobFinisher;
@@ -66,6 +65,12 @@ public final class JobDriver {
   private long lastUnblockedMillis;
   private long nextClaimCheckMillis = Long.MIN_VALUE;
   private long drainDeadlineMillis;
+  // Why the job waits while it is inactive, or why it must yield while it is active.
+  private Optional<JobError> waitError = Optional.empty();
+  private long lastUnpausedMillis;
+  // The last yield that the job's own pause has caused, and their number since any progress.
+  private long pausedYieldMillis;
+  private int pausedYieldCount;
 
   public JobDriver(
       ActiveJob job,
@@ -83,6 +88,7 @@ public final class JobDriver {
     this.messages = new JobMessages(context.getTerm(), cluster, job.getReplicated());
     this.memory = failures.getMemory();
     this.lastUnblockedMillis = context.getNowMillis();
+    this.lastUnpausedMillis = lastUnblockedMillis;
     this.progress = new ProgressMonitor(context, membership, messages);
 
     this.claimer = new OutputClaimer(job, context, failures);
@@ -103,7 +109,7 @@ public final class JobDriver {
   }
 
   public boolean isActive() {
-    return job.getReplicated().equals(cluster.getActiveJob());
+    return cluster.getAllocations().isActive(job.getReplicated());
   }
 
   public boolean lacksMemory() {
@@ -114,8 +120,15 @@ public final class JobDriver {
     return messages.createEndMessage();
   }
 
-  /** Returns what the job has been waiting for unusually long, or "". */
-  public String describeStall() {
+  /** Returns why the job is about to yield, or else what it has long been waiting for, or "". */
+  public String describeWait() {
+    return waitError
+        .filter(_ -> isActive() && !job.isOutcomeProposed())
+        .map(error -> "stopping at the next checkpoint or task: " + error.message())
+        .orElseGet(this::describeStall);
+  }
+
+  private String describeStall() {
     return progress.describeStall(
         job.isOutcomeProposed()
             ? "the leader is publishing or deleting " + job.getSpec().getOutputLocation()
@@ -151,16 +164,56 @@ public final class JobDriver {
       case Initializing _ -> {}
       default -> {
         if (canProceed && !job.isOutcomeProposed()) {
-          findMissingResource().ifPresentOrElse(this::pauseAndDrain, this::advanceWork);
+          findSuspension()
+              .or(this::findMissingResource)
+              .ifPresentOrElse(this::pauseAndDrain, this::advanceWork);
         }
       }
-    }
-    if (isActive() && attemptedDrains.addAll(findDrainableOwners())) {
-      drainDeadlineMillis = context.getNowMillis() + Timeouts.DRAIN_TIMEOUT_MILLIS;
     }
     if (isActive() && !isBlocked()) {
       lastUnblockedMillis = context.getNowMillis();
     }
+    if (!isActive() || !showsOwnPause()) {
+      lastUnpausedMillis = context.getNowMillis();
+    }
+  }
+
+  /** Starts the timeout of each drain for which the job has just got the workers. */
+  public void trackDrains() {
+    if (isActive() && attemptedDrains.addAll(findDrainableOwners())) {
+      drainDeadlineMillis = context.getNowMillis() + Timeouts.DRAIN_TIMEOUT_MILLIS;
+    }
+  }
+
+  /**
+   * An active job with an error starts no further task or superstep, and unloads its partitions.
+   */
+  public void setWaitError(Optional<JobError> error) {
+    waitError = error;
+  }
+
+  public void handleNewWorkers() {
+    memory.clearShortages();
+    if (stages != null) {
+      stages.handleNewWorkers();
+    }
+    if (epochs != null) {
+      epochs.handleNewWorkers();
+    }
+  }
+
+  private Optional<JobError> findSuspension() {
+    if (isActive() || !waitError.equals(Optional.of(JobError.SUSPENSION))) {
+      return Optional.empty();
+    }
+    return hasResidentShard()
+        ? Optional.of(
+            new JobError(
+                ErrorCode.SUSPENDED,
+                JobError.SUSPENSION.message()
+                    + "; its partitions stay on the workers until it can take a checkpoint"
+                    + findMissingResource().map(error -> ": " + error.message()).orElse("")))
+        : waitError;
   }
 
   private void followReplicatedState() {
@@ -174,40 +227,43 @@ public final class JobDriver {
 
   /** Returns an error if the job lacks workers or its output, whether it is active or not. */
   private Optional<JobError> findMissingResource() {
-    int liveCount = membership.getLiveCount();
+    int liveCount = membership.getLiveCount(job.getReplicated());
     int minWorkers = job.getReplicated().getMinWorkerCount();
     if (liveCount < minWorkers) {
       return Optional.of(
           new JobError(
               ErrorCode.INSUFFICIENT_WORKERS,
-              "%d workers are alive, but the job needs at least %d"
-                  .formatted(liveCount, minWorkers)));
+              "%d workers are alive%s, but the job needs at least %d"
+                  .formatted(
+                      liveCount,
+                      liveCount < membership.getLiveCount() ? " and allocated to this job" : "",
+                      minWorkers)));
     }
     return claimer.findAbsenceError().or(() -> isOutputHung ? findOutputStall() : Optional.empty());
   }
 
   private void advanceWork() {
-    if (!isActive()) {
-      failures.handleError(
-          ErrorCode.WAITING_FOR_JOB,
-          "waiting for "
-              + Objects.requireNonNull(cluster.getActiveJob()).getId()
-              + (job.getReplicated().equals(cluster.getPreemptedJob())
-                  ? " to move its partitions from a draining worker"
-                  : ", which started while this job lacked workers, memory or storage"));
+    if (!isActive() || (waitError.isPresent() && hasVacatedWorkers())) {
+      progress.recordProgress();
+      waitError.ifPresent(failures::handleError);
     } else if (!describeHeapShortage().isEmpty()) {
       failures.handleError(ErrorCode.INSUFFICIENT_HEAP, describeHeapShortage());
     } else if (machine.getState() instanceof Preparing) {
-      Objects.requireNonNull(stages).advanceStages();
+      Objects.requireNonNull(stages).advanceStages(/* startsTasks= */ waitError.isEmpty());
     } else if (pinner.advancePinning()) {
-      Objects.requireNonNull(epochs).advanceEpochs();
+      Objects.requireNonNull(epochs).getRequests().setUnloadRequested(waitError.isPresent());
+      epochs.advanceEpochs();
     }
   }
 
   private void pauseAndDrain(JobError error) {
     failures.handleError(error);
+    if (error.code() == ErrorCode.SUSPENDED) {
+      progress.recordProgress();
+    }
     EpochDriver current = epochs;
     if (current != null && isActive() && !job.getShards().isEmpty()) {
+      current.getRequests().setUnloadRequested(waitError.isPresent());
       job.runWithoutStateChange(() -> current.advanceDrain(pinner::advancePinning));
     }
   }
@@ -224,26 +280,86 @@ public final class JobDriver {
   }
 
   /** Returns when the job last attempted to run, if a worker could not copy its jar then. */
-  public OptionalLong findJarFailureMillis() {
-    return epochs != null && epochs.hasJarCopyFailed()
-        ? OptionalLong.of(lastUnblockedMillis)
-        : OptionalLong.empty();
+  public @Nullable Long findJarFailureMillis() {
+    return epochs != null && epochs.hasJarCopyFailed() ? lastUnblockedMillis : null;
   }
 
   public long getBlockedMillis() {
     return isBlocked() ? context.getNowMillis() - lastUnblockedMillis : 0;
   }
 
+  /**
+   * Returns whether the job can become inactive now. It keeps partitions on its workers only if it
+   * is paused, or if {@code isInterrupted} says that it gets them back soon.
+   */
+  public boolean canYieldWorkers(boolean isInterrupted) {
+    if (job.isOutcomeProposed()) {
+      return finisher.isPublishing();
+    }
+    return canEndWork() && (hasVacatedWorkers() || isInterrupted || isBlocked() || isStalled());
+  }
+
   /** Returns whether another job can use the workers without any loss of this one's results. */
-  public boolean canYieldWorkers() {
+  public boolean canEndWork() {
     return finisher.isPublicationPaused()
         || ((stages == null || !stages.hasRunningAttempt() || areTasksHung())
             && (epochs == null || epochs.canEndEpoch()));
   }
 
+  private boolean hasVacatedWorkers() {
+    return (stages == null || !stages.hasRunningAttempt())
+        && !(machine.getState() instanceof ExecutionState.Committing)
+        && !hasResidentShard();
+  }
+
+  private boolean hasResidentShard() {
+    return job.getShards().stream().anyMatch(shard -> membership.isLive(shard.getIncarnation()));
+  }
+
   /** Only the tasks of an import or a generation write to the output. */
   private boolean areTasksHung() {
-    return isOutputHung && !job.getSpec().hasRun();
+    return (isOutputHung && !job.getSpec().hasRun()) || (waitError.isPresent() && isStalled());
+  }
+
+  /** Returns whether the active job has been paused for so long that no job should wait for it. */
+  private boolean isStalled() {
+    return context.getNowMillis() - lastUnpausedMillis >= Timeouts.BACKFILL_DELAY_MILLIS
+        && showsOwnPause();
+  }
+
+  private boolean showsOwnPause() {
+    return switch (job.getReplicated().getState().getErrorCode()) {
+      case NO_ERROR_CODE, WAITING_FOR_JOB, SUSPENDED, PREEMPTED -> false;
+      default -> true;
+    };
+  }
+
+  /** Only an attempt shows whether some pauses have ended, and it costs another job a reload. */
+  public boolean hasYieldBackoffEnded() {
+    long elapsedMillis = context.getNowMillis() - pausedYieldMillis;
+    return pausedYieldCount == 0
+        || elapsedMillis >= Timeouts.YIELD_BACKOFF.getDelay(pausedYieldCount - 1)
+        || membership.getMillisSinceLastJoin() < elapsedMillis;
+  }
+
+  /** Returns whether a suspension or a hold waits for a checkpoint that the job can take. */
+  public boolean needsWorkersForCheckpoint() {
+    boolean isRequested =
+        job.getReplicated().isSuspended()
+            ? canTakeCheckpoint()
+            : epochs != null && epochs.getRequests().hasHoldLease() && canSaveSupersteps();
+    return isRequested && (isActive() ? !isStalled() : hasYieldBackoffEnded());
+  }
+
+  private boolean canTakeCheckpoint() {
+    return !job.isOutcomeProposed() && hasResidentShard() && !isBlocked();
+  }
+
+  private boolean canSaveSupersteps() {
+    // An inactive job was held in its redo, or has nothing that a restart would lose.
+    return canTakeCheckpoint()
+        && (isActive() || !job.getReplicated().getRecoveringShards().containsAll(job.getShards()))
+        && (epochs == null || epochs.hasUnsavedSupersteps());
   }
 
   /** Returns whether the job needs the workers for a drain. It gets one attempt for each owner. */
@@ -271,21 +387,18 @@ public final class JobDriver {
    * Returns whether waiting would save no more work.
    */
   public boolean holdJob() {
-    if (job.isOutcomeProposed() || job.getShards().isEmpty() || isBlocked()) {
-      return true;
+    if (epochs != null) {
+      epochs.getRequests().renewHold();
     }
-    return epochs != null && epochs.holdJob();
-  }
-
-  /** Returns whether a drain of another job may interrupt this one. */
-  public boolean isPreemptible() {
-    return isBlocked()
-        || (!job.isOutcomeProposed()
-            && job.getReplicated().getState().getState() == JobState.RUNNING);
+    return !canSaveSupersteps();
   }
 
   public void yieldWorkers() {
-    if (stages != null && areTasksHung()) {
+    if (isBlocked() || isStalled()) {
+      pausedYieldMillis = context.getNowMillis();
+      pausedYieldCount++;
+    }
+    if (stages != null) {
       stages.suspendAttempts();
     }
     if (epochs != null) {
@@ -306,6 +419,9 @@ public final class JobDriver {
     if (failure.equals(Failure.getDefaultInstance())) {
       progress.recordProgress();
       updateStall();
+      if (isActive() && (message.hasSuperstepDone() || message.hasTaskResult())) {
+        pausedYieldCount = 0;
+      }
     }
     if (message.hasJobEnded()) {
       finisher.confirmStopped(worker.getIncarnation());

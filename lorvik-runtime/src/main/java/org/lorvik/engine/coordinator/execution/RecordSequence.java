@@ -104,11 +104,11 @@ final class RecordSequence {
     return getCount() > 0 && getLastRecord().getHalted();
   }
 
-  /** Keeps the loading time out of superstep 0's duration. */
+  /**
+   * Keeps the time of a load, and of a suspension before it, out of the next superstep's duration.
+   */
   void markLoaded() {
-    if (getCount() == 0) {
-      lastRecordNanos = context.getNowNanos();
-    }
+    lastRecordNanos = context.getNowNanos();
   }
 
   /** Adopts the records that an earlier leader made but did not commit. */

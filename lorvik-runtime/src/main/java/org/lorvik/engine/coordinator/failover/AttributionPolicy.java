@@ -149,7 +149,7 @@ final class AttributionPolicy {
       return List.of();
     }
     return List.of(
-        workers.getUsableWorkers().size() > 1
+        workers.getUsableWorkers(job.getReplicated()).size() > 1
             ? Evict.forWorkerFault(worker.getIncarnation(), failure.getMessage())
             : new Evict(worker, failure.getMessage(), Evict.Liveness.ALIVE));
   }
@@ -163,7 +163,7 @@ final class AttributionPolicy {
         && !failure.getLocationsList().stream().allMatch(inputs::hasWorked)
         && context.getNowMillis() - firstPlanningFailureMillis
             >= Timeouts.INPUT_REJECTION_TIMEOUT_MILLIS
-        && workers.getUsableWorkers().stream()
+        && workers.getUsableWorkers(job.getReplicated()).stream()
             .allMatch(worker -> failedPlannerIds.contains(worker.getId()));
   }
 

@@ -77,11 +77,15 @@ public final class JobFailureHandler {
     taskPolicy = new TaskFailurePolicy(workers.getHeartbeats(), inputs, attribution);
     ownerPolicy = new OwnerFailurePolicy(job, context, cluster, workers, attribution);
     taskExits =
-        new RepeatedExitPolicy(context, workers, /* runsUserCode= */ false, this::handleError);
+        new RepeatedExitPolicy(
+            job.getReplicated(), context, workers, /* runsUserCode= */ false, this::handleError);
     boolean hasJar = !job.getRun().getProgram().getJarLocation().isEmpty();
     shardExits =
         new ShardExits(
-            job, context, new RepeatedExitPolicy(context, workers, hasJar, this::handleError));
+            job,
+            context,
+            new RepeatedExitPolicy(
+                job.getReplicated(), context, workers, hasJar, this::handleError));
   }
 
   public HealthMonitor getHealth() {

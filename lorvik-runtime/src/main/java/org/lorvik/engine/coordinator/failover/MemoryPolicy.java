@@ -116,7 +116,8 @@ final class MemoryPolicy {
       attemptCount = 0;
       retryCount = 0;
     }
-    boolean hasShortage = memory.describeShortage(workers.getUsableWorkers()).isPresent();
+    boolean hasShortage =
+        memory.describeShortage(workers.getUsableWorkers(job.getReplicated())).isPresent();
     boolean isPermanent = !lacksDiskSpace && !memory.isCapacityReduced();
     if (isPermanent && hasShortage && ++attemptCount < MAX_ATTEMPT_COUNT) {
       memory.clearShortages();
@@ -124,7 +125,7 @@ final class MemoryPolicy {
     }
     boolean isRefused =
         job.getShards().isEmpty()
-            && !workers.getUsableWorkers().isEmpty()
+            && !workers.getUsableWorkers(job.getReplicated()).isEmpty()
             && (isPermanent || memory.exceedsLargestWorker(memory.getWorkingSetBytes()));
     return Optional.of(
         isRefused || (isPermanent && hasShortage)

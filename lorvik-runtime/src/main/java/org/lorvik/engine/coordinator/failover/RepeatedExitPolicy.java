@@ -13,6 +13,7 @@ import org.lorvik.engine.coordinator.context.Timeouts;
 import org.lorvik.engine.coordinator.membership.WorkerExit;
 import org.lorvik.engine.coordinator.membership.WorkerRegistry;
 import org.lorvik.engine.coordinator.metadata.JobError;
+import org.lorvik.engine.coordinator.metadata.ReplicatedJob;
 import org.lorvik.engine.proto.ErrorCode;
 
 /**
@@ -92,6 +93,7 @@ public final class RepeatedExitPolicy {
     }
   }
 
+  private final ReplicatedJob job;
   private final LeaderContext context;
   private final WorkerRegistry workers;
   private final boolean runsUserCode;
@@ -103,10 +105,12 @@ public final class RepeatedExitPolicy {
 
   /** {@code runsUserCode} is whether the work can end its JVM, and so all workers at once. */
   RepeatedExitPolicy(
+      ReplicatedJob job,
       LeaderContext context,
       WorkerRegistry workers,
       boolean runsUserCode,
       Consumer<JobError> onError) {
+    this.job = job;
     this.context = context;
     this.workers = workers;
     this.runsUserCode = runsUserCode;
@@ -115,7 +119,7 @@ public final class RepeatedExitPolicy {
 
   /** Counts the exits since the last call. {@code listWork} takes a worker's incarnation. */
   public void countExits(LongFunction<List<Work>> listWork) {
-    for (WorkerExit exit : workers.listExitsAfter(lastExitNumber)) {
+    for (WorkerExit exit : workers.listExitsAfter(lastExitNumber, job)) {
       lastExitNumber = exit.number;
       lastExitMillis = exit.timeMillis;
       List<Work> lostWork = listWork.apply(exit.worker.getIncarnation());

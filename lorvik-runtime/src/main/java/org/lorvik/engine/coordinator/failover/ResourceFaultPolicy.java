@@ -9,7 +9,6 @@ import org.lorvik.engine.coordinator.health.FailureReport.LeaderCallStalled;
 import org.lorvik.engine.coordinator.health.FailureReport.ResourceReport;
 import org.lorvik.engine.coordinator.health.FailureReport.WorkerCallStalled;
 import org.lorvik.engine.coordinator.metadata.ClusterState;
-import org.lorvik.engine.coordinator.metadata.ReplicatedJob;
 
 /** Replaces a process whose storage, disk or memory is unusable, although that of others works. */
 record ResourceFaultPolicy(ClusterState cluster, StepDownHistory history) {
@@ -37,7 +36,7 @@ record ResourceFaultPolicy(ClusterState cluster, StepDownHistory history) {
   }
 
   private boolean canRunJobOn(int workerCount) {
-    ReplicatedJob job = cluster.getActiveJob();
-    return job == null || workerCount >= job.getMinWorkerCount();
+    return cluster.getAllocations().listActiveJobs().stream()
+        .allMatch(job -> workerCount >= job.getMinWorkerCount());
   }
 }

@@ -12,7 +12,6 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.coordinator.context.Timeouts;
 import org.lorvik.engine.coordinator.health.FailureReport.HostUnreachable;
-import org.lorvik.engine.coordinator.metadata.ReplicatedJob;
 import org.lorvik.engine.proto.HostProbe;
 import org.lorvik.engine.proto.WorkerInfo;
 
@@ -94,8 +93,8 @@ final class HostFailureDetector extends Detector {
   /** Called every {@link Timeouts#TICK_MILLIS}. */
   void checkHosts() {
     suspects = Set.of();
-    ReplicatedJob job = cluster.getActiveJob();
-    if (job == null || job.getShards().isEmpty()) {
+    if (cluster.getAllocations().listActiveJobs().stream()
+        .allMatch(job -> job.getShards().isEmpty())) {
       // No barrier waits for a dead host yet, and an import makes healthy hosts slowest to answer.
       targets.values().forEach(target -> target.suspicion = null);
       return;

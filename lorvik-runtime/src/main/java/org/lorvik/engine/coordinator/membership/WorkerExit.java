@@ -12,13 +12,18 @@ public final class WorkerExit {
     EXTERNAL
   }
 
+  static final long NO_JOB = 0;
+
   public final long number;
   public final WorkerInfo worker;
   public final long timeMillis;
+  // The job whose list of workers had this one, or NO_JOB.
+  final long jobNumber;
   private Cause cause = Cause.UNKNOWN;
 
-  WorkerExit(long number, WorkerInfo worker, long timeMillis) {
+  WorkerExit(long number, WorkerInfo worker, long timeMillis, long jobNumber) {
     this.number = number;
+    this.jobNumber = jobNumber;
     this.worker = worker;
     this.timeMillis = timeMillis;
   }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.coordinator.context.LeaderContext;
 import org.lorvik.engine.coordinator.metadata.ClusterState;
+import org.lorvik.engine.coordinator.metadata.ReplicatedJob;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.ProcessExit;
@@ -102,6 +103,13 @@ public final class WorkerRegistry {
     return members.values().stream().map(member -> member.info).toList();
   }
 
+  /** Returns the workers that are allocated to {@code job}, or all while it is inactive. */
+  public List<WorkerInfo> getLiveWorkers(ReplicatedJob job) {
+    return getLiveWorkers().stream()
+        .filter(worker -> cluster.getAllocations().allowsWorker(job, worker.getIncarnation()))
+        .toList();
+  }
+
   /** Returns whether a worker is connected and not draining. */
   public boolean isAvailable(long incarnation) {
     return isConnected(incarnation) && !cluster.isDraining(incarnation);
@@ -109,8 +117,17 @@ public final class WorkerRegistry {
 
   /** Returns the workers that may get new work. Those on the blocklist are a last resort. */
   public List<WorkerInfo> getUsableWorkers() {
+    return filterUsableWorkers(getLiveWorkers());
+  }
+
+  /** Like {@link #getUsableWorkers()}, among {@link #getLiveWorkers(ReplicatedJob)}. */
+  public List<WorkerInfo> getUsableWorkers(ReplicatedJob job) {
+    return filterUsableWorkers(getLiveWorkers(job));
+  }
+
+  private List<WorkerInfo> filterUsableWorkers(List<WorkerInfo> workers) {
     return blocklist.filterWorkers(
-        getLiveWorkers().stream().filter(worker -> isAvailable(worker.getIncarnation())).toList());
+        workers.stream().filter(worker -> isAvailable(worker.getIncarnation())).toList());
   }
 
   /** Returns whether {@code worker} may get the work that no usable worker can take. */
@@ -121,6 +138,12 @@ public final class WorkerRegistry {
 
   public int getLiveCount() {
     return members.size();
+  }
+
+  public int getLiveCount(ReplicatedJob job) {
+    return cluster.getAllocations().hasWorkerList(job)
+        ? getLiveWorkers(job).size()
+        : getLiveCount();
   }
 
   public boolean isLive(long incarnation) {
@@ -156,10 +179,12 @@ public final class WorkerRegistry {
     return member == null ? WorkerMetrics.getDefaultInstance() : member.metrics;
   }
 
-  /** Returns the recent exits with a higher number, in order. */
-  public List<WorkerExit> listExitsAfter(long number) {
+  /** Returns the recent exits with a higher number, except those under a concurrent job. */
+  public List<WorkerExit> listExitsAfter(long number, ReplicatedJob job) {
     int count = (int) Math.min(exits.size(), exitCount - number);
-    return List.copyOf(exits.subList(exits.size() - count, exits.size()));
+    return exits.subList(exits.size() - count, exits.size()).stream()
+        .filter(exit -> exit.jobNumber == WorkerExit.NO_JOB || exit.jobNumber == job.getNumber())
+        .toList();
   }
 
   public void recordExitCause(String workerId, ProcessExit report) {
@@ -249,8 +274,10 @@ public final class WorkerRegistry {
     return getMember(incarnation).exitDeadlineMillis - context.getNowMillis();
   }
 
-  public boolean areAllDraining() {
-    return members.keySet().stream().allMatch(cluster::isDraining);
+  public boolean areAllDraining(ReplicatedJob job) {
+    return members.keySet().stream()
+        .filter(incarnation -> cluster.getAllocations().allowsWorker(job, incarnation))
+        .allMatch(cluster::isDraining);
   }
 
   /** Removes a leaving worker, and then lets its process exit. */
@@ -272,7 +299,12 @@ public final class WorkerRegistry {
   public void evictWorker(long incarnation, String cause, boolean hasExited) {
     Member member = getMember(incarnation);
     if (hasExited && !isLeaving(incarnation) && !cluster.isDraining(incarnation)) {
-      exits.add(new WorkerExit(++exitCount, member.info, context.getNowMillis()));
+      ReplicatedJob job = cluster.getAllocations().findJobOfWorker(incarnation);
+      long jobNumber =
+          job != null && cluster.getAllocations().hasWorkerList(job)
+              ? job.getNumber()
+              : WorkerExit.NO_JOB;
+      exits.add(new WorkerExit(++exitCount, member.info, context.getNowMillis(), jobNumber));
       network.readExitRecord(member.info, report -> recordExitCause(member.info.getId(), report));
       if (exits.size() > ClusterState.MAX_LOST_WORKER_COUNT) {
         exits.removeFirst();

@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -33,8 +32,8 @@ public final class ClusterState {
   private final SequencedSet<String> linkQuarantineIds = new LinkedHashSet<>();
   private final Map<String, ReplicatedJob> jobs = new LinkedHashMap<>();
   private final List<ReplicatedJob> unfinishedJobs = new ArrayList<>();
-  private @Nullable ReplicatedJob activeJob;
-  private @Nullable ReplicatedJob preemptedJob;
+  private final WorkerAllocations allocations;
+  private long appliedCommandCount;
   private long lastJobNumber;
   private long lastEpoch;
   private long lastCommandTimeMs;
@@ -70,13 +69,14 @@ public final class ClusterState {
           sumPartitionBytes(workers.values())
               + (unfinishedJobs.isEmpty() ? 0 : sumPartitionBytes(lostWorkers.values()));
     }
-    activeJob = jobs.get(snapshot.getActiveJobId());
-    preemptedJob = jobs.get(snapshot.getPreemptedJobId());
+    allocations = new WorkerAllocations(jobs, snapshot);
     selectActiveJob();
   }
 
   public ClusterSnapshot takeSnapshot() {
-    return ClusterSnapshot.newBuilder()
+    ClusterSnapshot.Builder snapshot = ClusterSnapshot.newBuilder();
+    allocations.writeSnapshot(snapshot);
+    return snapshot
         .setMetadataVersion(MetadataVersion.CURRENT.getNumber())
         .setClusterName(instanceId)
         .addAllWorkers(workers.values())
@@ -93,8 +93,6 @@ public final class ClusterState {
         .setPeakPartitionBytes(peakPartitionBytes)
         .setPeakWorkerBytes(peakWorkerBytes)
         .setPeakThreadBytes(peakThreadBytes)
-        .setActiveJobId(activeJob == null ? "" : activeJob.getId())
-        .setPreemptedJobId(preemptedJob == null ? "" : preemptedJob.getId())
         .build();
   }
 
@@ -164,10 +162,12 @@ public final class ClusterState {
   }
 
   /**
-   * Returns the shards of the first job that still needs the worker, starting with the active job.
+   * Returns the shards of the first job that still needs the worker, starting with the job that has
+   * it.
    */
   public List<ShardAssignment> findNeededShards(long incarnation) {
-    return Stream.concat(Stream.ofNullable(activeJob), unfinishedJobs.stream())
+    return Stream.concat(
+            Stream.ofNullable(allocations.findJobOfWorker(incarnation)), unfinishedJobs.stream())
         .filter(job -> !job.hasOutcome())
         .map(job -> job.getShardsOf(incarnation))
         .filter(shards -> !shards.isEmpty())
@@ -190,8 +190,9 @@ public final class ClusterState {
   public Map<Long, Long> getResetEpochs(long incarnation) {
     Map<Long, Long> epochs = new LinkedHashMap<>();
     for (ReplicatedJob job : unfinishedJobs) {
-      if (job.getResetEpochs().containsKey(incarnation)) {
-        epochs.put(job.getNumber(), Objects.requireNonNull(job.getResetEpochs().get(incarnation)));
+      long epoch = job.getResetEpoch(incarnation);
+      if (epoch > 0) {
+        epochs.put(job.getNumber(), epoch);
       }
     }
     return epochs;
@@ -212,14 +213,13 @@ public final class ClusterState {
         .orElse(null);
   }
 
-  /** Returns the job that has the workers. Jobs run one at a time. */
-  public @Nullable ReplicatedJob getActiveJob() {
-    return activeJob;
+  public WorkerAllocations getAllocations() {
+    return allocations;
   }
 
-  /** Returns the job that gets the workers back after the drains of the others. */
-  public @Nullable ReplicatedJob getPreemptedJob() {
-    return preemptedJob;
+  /** Returns the number of commands since this object was created. It is not replicated. */
+  public long getAppliedCommandCount() {
+    return appliedCommandCount;
   }
 
   public long getLastJobNumber() {
@@ -253,12 +253,12 @@ public final class ClusterState {
     return lastJobNumber - jobs.size();
   }
 
-  /** Returns the jobs that have not ended, in the order in which they should run. */
+  /** Returns the jobs that have not ended, in submission order. */
   public List<ReplicatedJob> getUnfinishedJobs() {
     return unfinishedJobs;
   }
 
-  /** Returns the active job, and the unfinished ones that were active before. */
+  /** Returns the active jobs, and the unfinished ones that were active before. */
   public List<ReplicatedJob> getStartedJobs() {
     return unfinishedJobs.stream().filter(this::hasStarted).toList();
   }
@@ -286,6 +286,7 @@ public final class ClusterState {
   public void applyCommand(Command command) {
     MetadataVersion version = MetadataVersion.fromCommand(command);
     lastCommandTimeMs = command.getTimeMs();
+    appliedCommandCount++;
     switch (command.getTypeCase()) {
       case RECORD_TIME -> {}
       case INITIALIZE_CLUSTER ->
@@ -300,7 +301,10 @@ public final class ClusterState {
         recordWorkerSize(command.getAddWorker());
         peakPartitionBytes = Math.max(peakPartitionBytes, sumPartitionBytes(workers.values()));
       }
-      case REMOVE_WORKER -> removeWorker(command);
+      case REMOVE_WORKER -> {
+        removeWorker(command);
+        allocations.removeWorker(command.getRemoveWorker().getIncarnation());
+      }
       case DRAIN_WORKER -> {
         if (workers.containsKey(command.getDrainWorker())) {
           drainingIncarnations.add(command.getDrainWorker());
@@ -322,6 +326,7 @@ public final class ClusterState {
       }
       case END_LINK_QUARANTINE -> linkQuarantineIds.remove(command.getEndLinkQuarantine());
       case SUBMIT_JOB -> submitJob(command);
+      case ALLOCATE_WORKERS -> changeAllocations(command);
       default -> changeJob(command, version);
     }
   }
@@ -344,7 +349,10 @@ public final class ClusterState {
     if (lostWorkers.size() > MAX_LOST_WORKER_COUNT) {
       lostWorkers.pollFirstEntry();
     }
-    getStartedJobs().forEach(job -> job.recordLostWorker(worker, command));
+    getStartedJobs().stream()
+        .filter(job -> allocations.allowsWorker(job, worker.getIncarnation()))
+        .filter(job -> allocations.isActive(job) || !job.isUnloaded())
+        .forEach(job -> job.recordLostWorker(worker, command));
   }
 
   private void submitJob(Command command) {
@@ -370,15 +378,16 @@ public final class ClusterState {
       return;
     }
     if (command.hasActivateJob()) {
-      activeJob = job;
-      preemptedJob = jobs.get(command.getPreemptedJobId());
-      selectActiveJob();
+      changeAllocations(command);
       return;
     }
     if (command.hasStartEpoch()) {
       lastEpoch++;
     }
     job.applyCommand(command, lastEpoch);
+    if (command.hasSetSuspended()) {
+      selectActiveJob();
+    }
     if (command.hasDecideOutcome() && !hasStarted(job)) {
       // A job that never started has nothing to clean up.
       job.finishJob(command.getDecideOutcome().getFinalState(), command.getTimeMs());
@@ -403,17 +412,22 @@ public final class ClusterState {
     }
   }
 
-  private boolean hasStarted(ReplicatedJob job) {
-    return job.equals(activeJob) || job.getState().getState() != JobState.QUEUED;
+  public boolean hasStarted(ReplicatedJob job) {
+    return allocations.isActive(job)
+        || (job.getState().getState() != JobState.QUEUED && !job.isSuspendedInQueue());
+  }
+
+  private void changeAllocations(Command command) {
+    allocations.applyCommand(command);
+    selectActiveJob();
   }
 
   private void selectActiveJob() {
-    if (activeJob == null || activeJob.hasEnded()) {
-      activeJob = unfinishedJobs.isEmpty() ? null : unfinishedJobs.getFirst();
-      preemptedJob = null;
-    } else if (preemptedJob != null
-        && (preemptedJob.hasEnded() || preemptedJob.equals(activeJob))) {
-      preemptedJob = null;
+    allocations.selectDefaultJob(unfinishedJobs);
+    for (ReplicatedJob job : unfinishedJobs) {
+      if (job.isSuspended() && !hasStarted(job)) {
+        job.suspendInQueue(lastCommandTimeMs);
+      }
     }
   }
 }

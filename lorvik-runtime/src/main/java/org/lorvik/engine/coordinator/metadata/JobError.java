@@ -8,6 +8,9 @@ import org.lorvik.engine.proto.StateChanged;
 
 /** Why a job is paused or has failed: a stable code for programs, and a message for users. */
 public record JobError(ErrorCode code, String message) {
+  public static final JobError SUSPENSION =
+      new JobError(ErrorCode.SUSPENDED, "suspended by a client");
+
   /** Returns the error of a job that fails with {@code failure}. */
   public static JobError fromFailure(Failure failure) {
     return new JobError(getFatalCode(failure), failure.getMessage());

@@ -20,10 +20,12 @@ public enum MetadataVersion {
   /** Commands and snapshots store their version, and states have error codes. */
   ERROR_CODES(4),
   /** An epoch may have replay shards, and a move need not start from a checkpoint. */
-  PRECOPY(5);
+  PRECOPY(5),
+  /** Jobs have priorities, can be suspended, and can be active together on disjoint workers. */
+  SHARING(6);
 
   /** The version of the commands and snapshots that this build writes. */
-  public static final MetadataVersion CURRENT = PRECOPY;
+  public static final MetadataVersion CURRENT = SHARING;
 
   private final int number;
 

@@ -2,8 +2,10 @@ package org.lorvik.engine.coordinator.metadata;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.lorvik.engine.checkpoint.PeerChains;
 import org.lorvik.engine.graph.PartitionRange;
@@ -34,6 +36,7 @@ import org.lorvik.engine.proto.StartEpoch;
 import org.lorvik.engine.proto.StateChanged;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.TopValue;
+import org.lorvik.engine.proto.UnloadPartitions;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerLost;
 
@@ -170,8 +173,9 @@ public final class ReplicatedJob {
     return data.getRestoredSuperstepsMap();
   }
 
-  public Map<Long, Long> getResetEpochs() {
-    return data.getResetEpochsMap();
+  /** Returns the last epoch whose state the worker must drop, or 0. */
+  long getResetEpoch(long incarnation) {
+    return Math.max(data.getUnloadedEpoch(), data.getResetEpochsOrDefault(incarnation, 0));
   }
 
   public Adopters getAdopters() {
@@ -328,6 +332,39 @@ public final class ReplicatedJob {
     return Math.max(1, data.getSpec().getRun().getMinWorkers());
   }
 
+  public boolean hasWorkerLimit() {
+    return data.getSpec().getMaxWorkers() > 0;
+  }
+
+  public int getMaxWorkerCount() {
+    return hasWorkerLimit() ? data.getSpec().getMaxWorkers() : Integer.MAX_VALUE;
+  }
+
+  public int getPriority() {
+    return data.getSpec().getPriority();
+  }
+
+  /** Returns whether a client has suspended the job. That has no effect once it has an outcome. */
+  public boolean isSuspended() {
+    return data.getIsSuspended() && !data.hasOutcome();
+  }
+
+  boolean isSuspendedInQueue() {
+    return data.getIsSuspendedInQueue();
+  }
+
+  /** Returns whether the job's partitions are only in its storage checkpoint, with none lost. */
+  public boolean isUnloaded() {
+    return data.getUnloadedEpoch() > 0 && data.getUnloadedEpoch() == data.getEpoch();
+  }
+
+  /** Returns the incarnations that have shards which the job needs. Some may be lost. */
+  public Set<Long> getOwners() {
+    return data.hasOutcome()
+        ? Set.of()
+        : getShards().stream().map(ShardAssignment::getIncarnation).collect(Collectors.toSet());
+  }
+
   /** Returns the estimated size of the job's partitions on a worker. */
   public long getMemoryBytesOn(long incarnation) {
     return getShardsOf(incarnation).stream()
@@ -360,6 +397,8 @@ public final class ReplicatedJob {
       }
       case SET_MEMORY_FLAGS -> {}
       case RESET_WORKER -> resetWorker(command);
+      case SET_SUSPENDED -> setSuspended(command.getSetSuspended(), timeMs);
+      case UNLOAD_PARTITIONS -> unloadPartitions(command.getUnloadPartitions());
       case START_EPOCH -> startEpoch(command.getStartEpoch(), newEpoch, timeMs);
       case APPEND_RECORD -> appendRecord(command.getAppendRecord());
       case ARCHIVE_RECORDS -> history.archiveRecordsBefore(command.getArchiveRecords());
@@ -481,6 +520,39 @@ public final class ReplicatedJob {
       data.setState(state);
       addEvent(timeMs, JobEvent.newBuilder().setStateChanged(state));
     }
+  }
+
+  void suspendInQueue(long timeMs) {
+    data.setIsSuspendedInQueue(true);
+    changeState(JobError.SUSPENSION.toState(JobState.PAUSED), timeMs);
+  }
+
+  private void setSuspended(boolean isSuspended, long timeMs) {
+    data.setIsSuspended(isSuspended);
+    if (!isSuspended && isSuspendedInQueue()) {
+      data.clearIsSuspendedInQueue();
+      changeState(StateChanged.newBuilder().setState(JobState.QUEUED).build(), timeMs);
+    }
+  }
+
+  private void unloadPartitions(UnloadPartitions unload) {
+    int shardId = data.getNextShardId();
+    data.setUnloadedEpoch(data.getEpoch())
+        .clearShards()
+        .addShards(
+            ShardAssignment.newBuilder()
+                .setId(shardId)
+                .setPartitionCount(unload.getComputeCountsCount()))
+        .setNextShardId(shardId + 1)
+        .clearRestoredSupersteps()
+        .putRestoredSupersteps(shardId, getCheckpointSuperstep())
+        .clearRetiredComputeCounts()
+        .addAllRetiredComputeCounts(unload.getComputeCountsList())
+        .clearResetEpochs()
+        .clearAdopters()
+        .clearPeerCheckpoint()
+        .clearReplayShards()
+        .clearHandover();
   }
 
   /** Makes the worker's shards lost ones. No worker has the incarnation 0. */

@@ -266,7 +266,7 @@ public final class MoveScheduler {
   private boolean canContinuePrecopy(PrecopyPhase current, int superstep) {
     if (plannedVersion != membership.getVersion()) {
       Set<Long> usableWorkers =
-          membership.getUsableWorkers().stream()
+          membership.getUsableWorkers(job.getReplicated()).stream()
               .map(WorkerInfo::getIncarnation)
               .collect(Collectors.toSet());
       // The remainder of a split shard may be on a worker that takes no further partitions.
@@ -439,7 +439,7 @@ public final class MoveScheduler {
     gainFraction =
         plannedShards.isEmpty()
             ? 0
-            : workerSpeeds.getBusyFraction(membership.getLiveWorkers())
+            : workerSpeeds.getBusyFraction(membership.getLiveWorkers(job.getReplicated()))
                 * (1 - plannerFactory.get().predictTimeRatio(plannedShards));
     isDraining = cluster.hasDrainingOwner(job.getShards());
     futureShards = listFutureShards(plannedShards);
@@ -525,7 +525,7 @@ public final class MoveScheduler {
   }
 
   private void retainValidReservations() {
-    List<WorkerInfo> workers = membership.getUsableWorkers();
+    List<WorkerInfo> workers = membership.getUsableWorkers(job.getReplicated());
     reservedShards =
         reservedShards.stream()
             .filter(shard -> workers.stream().anyMatch(worker -> canReserveShard(worker, shard)))

@@ -63,7 +63,7 @@ public final class RecoveryRebalancer {
     if (checkedVersion != workers.getVersion()) {
       checkedVersion = workers.getVersion();
       hasIdleWorker =
-          workers.getUsableWorkers().stream()
+          workers.getUsableWorkers(job.getReplicated()).stream()
               .anyMatch(
                   worker -> job.getReplicated().getShardsOf(worker.getIncarnation()).isEmpty());
     }

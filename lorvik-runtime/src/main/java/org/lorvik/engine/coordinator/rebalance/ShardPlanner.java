@@ -92,8 +92,8 @@ public final class ShardPlanner {
     this.moveCosts = moveCosts;
     this.storageTrigger = storageTrigger;
     this.sizes = memory.getPartitionSizes();
-    this.workers = membership.getLiveWorkers();
-    Set<WorkerInfo> usableWorkers = new HashSet<>(membership.getUsableWorkers());
+    this.workers = membership.getLiveWorkers(job.getReplicated());
+    Set<WorkerInfo> usableWorkers = new HashSet<>(membership.getUsableWorkers(job.getReplicated()));
     double[] speeds = workerSpeeds.estimateSpeeds(workers);
     for (WorkerInfo worker : workers) {
       int index = capacities.size();

@@ -130,7 +130,9 @@ public final class JobMemory {
   }
 
   public long getOtherJobsBytes() {
-    return membership.getLiveWorkers().stream().mapToLong(this::getOtherJobsBytes).sum();
+    return membership.getLiveWorkers(job.getReplicated()).stream()
+        .mapToLong(this::getOtherJobsBytes)
+        .sum();
   }
 
   /**
@@ -138,20 +140,21 @@ public final class JobMemory {
    * job with shards never waits, so no two jobs wait for each other.
    */
   public String describeHeapShortage(ProgramHeap ownHeap) {
-    if (!job.getShards().isEmpty()) {
+    if (!job.getShards().isEmpty() && !job.getReplicated().isUnloaded()) {
       return "";
     }
-    // A job with an outcome has been closed on the workers.
+    // A job with an outcome has been closed on the workers, and an active one has other workers.
     List<ProgramHeap> otherHeaps =
         cluster.getStartedJobs().stream()
             .filter(other -> other.getShards().size() > 0 && !other.hasOutcome())
+            .filter(other -> !other.isUnloaded() && !cluster.getAllocations().isActive(other))
             .filter(other -> other.getGraph().hasProgramHeap())
             .map(other -> other.getGraph().getProgramHeap())
             .toList();
     if (otherHeaps.isEmpty()) {
       return "";
     }
-    for (WorkerInfo worker : membership.getLiveWorkers()) {
+    for (WorkerInfo worker : membership.getLiveWorkers(job.getReplicated())) {
       // A worker never gets a program that does not fit its heap.
       if (otherHeaps.stream().noneMatch(heap -> InstanceHeap.fitsWorker(heap, worker))) {
         continue;
@@ -180,6 +183,8 @@ public final class JobMemory {
                     other.getNumber() < job.getReplicated().getNumber()
                         && !other.getSpec().hasRun()
                         && other.hasStage()
+                        && !other.isSuspended()
+                        && !cluster.getAllocations().isActive(other)
                         && !other.hasOutcome());
   }
 
@@ -192,10 +197,16 @@ public final class JobMemory {
     return requiredBytes > cluster.getPeakWorkerBytes();
   }
 
-  /** Returns whether memory is missing that the cluster has had, or is held by other jobs. */
+  /**
+   * Returns whether the job lacks memory that the cluster has had and its worker limit allows, or
+   * that other jobs hold.
+   */
   public boolean isCapacityReduced() {
-    return cluster.sumPartitionBytes(membership.getUsableWorkers())
-            < cluster.getPeakPartitionBytes()
+    double limitBytes =
+        (double) job.getReplicated().getMaxWorkerCount()
+            * (double) MemoryReserve.getPartitionBytes(cluster.getPeakWorkerBytes());
+    return cluster.sumPartitionBytes(membership.getUsableWorkers(job.getReplicated()))
+            < Math.min(cluster.getPeakPartitionBytes(), (long) limitBytes)
         || isHeldByOtherJobs();
   }
 
@@ -204,7 +215,8 @@ public final class JobMemory {
     hasHadShortage = true;
     shortagesByIncarnation.put(
         worker.getIncarnation(),
-        new Shortage(failure, getSpillCapacityBytes(worker), membership.getLiveCount()));
+        new Shortage(
+            failure, getSpillCapacityBytes(worker), membership.getLiveCount(job.getReplicated())));
   }
 
   public boolean hasShortage(WorkerInfo worker) {
@@ -229,7 +241,7 @@ public final class JobMemory {
   public Optional<WorkerInfo> findCheckpointedWorker() {
     return checkpointedEpoch != job.getEpoch() || getOtherJobsBytes() == 0
         ? Optional.empty()
-        : membership.getLiveWorkers().stream()
+        : membership.getLiveWorkers(job.getReplicated()).stream()
             .filter(this::hasShortage)
             .filter(worker -> !job.getReplicated().getShardsOf(worker.getIncarnation()).isEmpty())
             .findFirst();
@@ -287,7 +299,7 @@ public final class JobMemory {
     Shortage shortage = shortagesByIncarnation.remove(worker.getIncarnation());
     long capacityBytes = getSpillCapacityBytes(worker);
     if (shortage == null
-        || membership.getLiveCount() > shortage.workerCount()
+        || membership.getLiveCount(job.getReplicated()) > shortage.workerCount()
         || capacityBytes / 2 > shortage.spillCapacityBytes()) {
       return Optional.empty();
     }

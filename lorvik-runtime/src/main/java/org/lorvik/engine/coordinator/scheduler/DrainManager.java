@@ -36,7 +36,8 @@ public record DrainManager(ClusterState cluster, WorkerRegistry workers, JobSche
   private boolean needsWorker(ReplicatedJob job, long incarnation) {
     if (!job.hasGraph()) {
       // It may have tasks or temporary files there.
-      return job.equals(cluster.getActiveJob()) && !workers.areAllDraining();
+      return job.equals(cluster.getAllocations().findJobOfWorker(incarnation))
+          && !workers.areAllDraining(job);
     }
     JobDriver driver = jobs.findDriver(job);
     return !job.hasOutcome()

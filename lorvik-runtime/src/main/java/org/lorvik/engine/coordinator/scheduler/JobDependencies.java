@@ -1,7 +1,7 @@
 package org.lorvik.engine.coordinator.scheduler;
 
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,16 +22,21 @@ import org.lorvik.storage.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds the jobs that may run as backfill. Resolves their locations in the background. */
+/**
+ * Finds the earlier jobs that each job must not pass. Resolves their locations in the background.
+ */
 final class JobDependencies {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobDependencies.class);
 
   /** A link can change and an outage can end while the queue stays the same. */
   private static final long RESULT_LIFETIME_MILLIS = 10_000;
 
+  /** A result that is in use lasts until its successor, so that no preemption is revoked. */
+  private static final long RENEWAL_PERIOD_MILLIS = 1000;
+
   private final LeaderContext context;
   private List<Long> checkedJobNumbers = List.of();
-  private Set<Integer> independentIndexes = Set.of();
+  private Map<Long, Set<Long>> prerequisitesByNumber = Map.of();
   private Set<String> skippedLocations = Set.of();
   private long expiryMillis;
   private boolean isChecking;
@@ -41,13 +46,16 @@ final class JobDependencies {
   }
 
   /**
-   * Returns the indexes of the jobs that are known to conflict with no earlier one in {@code
-   * queue}, and starts a check if there is no current result.
+   * Returns, by job number, the numbers of the earlier jobs in {@code queue} that conflict with it.
+   * Omits the jobs that are not checked yet, and starts a check if there is no current result.
    */
-  Set<Integer> getIndependentIndexes(List<ReplicatedJob> queue) {
+  Map<Long, Set<Long>> getPrerequisites(List<ReplicatedJob> queue) {
     List<Long> jobNumbers = queue.stream().map(job -> job.getNumber()).toList();
     if (jobNumbers.equals(checkedJobNumbers) && context.getNowMillis() < expiryMillis) {
-      return independentIndexes;
+      return prerequisitesByNumber;
+    }
+    if (!isChecking && context.getNowMillis() >= expiryMillis + RENEWAL_PERIOD_MILLIS) {
+      prerequisitesByNumber = Map.of();
     }
     LeaderStalls.Guard guard =
         context
@@ -60,46 +68,53 @@ final class JobDependencies {
       List<JobData> jobs = queue.stream().map(ReplicatedJob::takeSnapshot).toList();
       context.submitWork(
           Scheduler.ExecutorKind.CONCURRENT,
-          () -> findIndependentIndexes(new GuardedStorage(context.getStorage(), guard), jobs),
-          indexes -> finishCheck(jobNumbers, indexes),
+          () -> findPrerequisites(new GuardedStorage(context.getStorage(), guard), jobs),
+          prerequisites -> finishCheck(jobNumbers, prerequisites),
           failure -> {
             LOGGER.warn("cannot compare the locations of the queued jobs", failure);
-            finishCheck(jobNumbers, Set.of());
+            finishCheck(jobNumbers, Map.of());
           });
     }
-    return Set.of();
+    return prerequisitesByNumber;
   }
 
-  private void finishCheck(List<Long> jobNumbers, Set<Integer> indexes) {
+  private void finishCheck(List<Long> jobNumbers, Map<Long, Set<Long>> prerequisites) {
     isChecking = false;
     checkedJobNumbers = jobNumbers;
-    independentIndexes = indexes;
+    prerequisitesByNumber = prerequisites;
     expiryMillis = context.getNowMillis() + RESULT_LIFETIME_MILLIS;
   }
 
-  static Set<Integer> findIndependentIndexes(Storage storage, List<JobData> queue) {
-    Set<Integer> indexes = new HashSet<>();
-    List<ResolvedLocations> earlierJobs = new ArrayList<>();
-    boolean hasUnknownOutput = false;
+  static Map<Long, Set<Long>> findPrerequisites(Storage storage, List<JobData> queue) {
+    Map<Long, Set<Long>> prerequisitesByNumber = new HashMap<>();
+    Map<Long, ResolvedLocations> earlierJobs = new HashMap<>();
+    Set<Long> unknownOutputNumbers = new HashSet<>();
     try {
       for (JobData data : queue) {
         Optional<String> output = resolveOutput(storage, data);
         ResolvedLocations job =
             resolveJob(storage, data, output.orElse(data.getSpec().getOutputLocation()));
-        if (output.isPresent()
-            && earlierJobs.stream().noneMatch(job::conflictsWithJob)
-            && (!hasUnknownOutput || hasOnlyFinalInputs(storage, job))) {
-          indexes.add(earlierJobs.size());
+        Set<Long> prerequisites = new HashSet<>();
+        earlierJobs.forEach(
+            (number, earlier) -> {
+              if (output.isEmpty() || job.conflictsWithJob(earlier)) {
+                prerequisites.add(number);
+              }
+            });
+        if (!prerequisites.containsAll(unknownOutputNumbers) && !hasOnlyFinalInputs(storage, job)) {
+          prerequisites.addAll(unknownOutputNumbers);
         }
         // A link on its absent share, or another mount of it, may give that output any name.
-        hasUnknownOutput |= output.isEmpty();
-        earlierJobs.add(job);
+        if (output.isEmpty()) {
+          unknownOutputNumbers.add(data.getNumber());
+        }
+        prerequisitesByNumber.put(data.getNumber(), prerequisites);
+        earlierJobs.put(data.getNumber(), job);
       }
     } catch (IOException exception) {
-      LOGGER.warn(
-          "no backfill can pass a job with an unresolved location: {}", exception.getMessage());
+      LOGGER.warn("no job can pass one with an unresolved location: {}", exception.getMessage());
     }
-    return indexes;
+    return prerequisitesByNumber;
   }
 
   private static boolean hasOnlyFinalInputs(Storage storage, ResolvedLocations job)

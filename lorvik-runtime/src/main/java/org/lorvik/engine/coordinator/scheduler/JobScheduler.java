@@ -1,11 +1,17 @@
 package org.lorvik.engine.coordinator.scheduler;
 
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.OptionalLong;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.coordinator.context.ActiveJob;
 import org.lorvik.engine.coordinator.context.LeaderContext;
@@ -14,16 +20,20 @@ import org.lorvik.engine.coordinator.execution.JobDriver;
 import org.lorvik.engine.coordinator.failover.FailureHandler;
 import org.lorvik.engine.coordinator.membership.WorkerRegistry;
 import org.lorvik.engine.coordinator.metadata.ClusterState;
+import org.lorvik.engine.coordinator.metadata.JobError;
 import org.lorvik.engine.coordinator.metadata.ReplicatedJob;
 import org.lorvik.engine.coordinator.rebalance.HostSpeeds;
+import org.lorvik.engine.coordinator.scheduler.WorkerAllocator.Grant;
+import org.lorvik.engine.proto.AllocateWorkers;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.ErrorCode;
+import org.lorvik.engine.proto.WorkerInfo;
 
 /**
- * Drives the started jobs, and gives the workers to another job while the active one lacks workers
- * or memory. An inactive job has no epoch, but its partitions stay on their workers, so it resumes
- * as after a leader change (journal/job-scheduling.md). It gets the workers temporarily to move its
- * partitions from a draining worker.
+ * Drives the started jobs, and commits which of them has which workers, one change at a time. A job
+ * that must yield takes a checkpoint and unloads its partitions. If it cannot, they stay on their
+ * workers, and it resumes as after a leader change. See journal/job-scheduling.md.
  */
 public final class JobScheduler {
   private final LeaderContext context;
@@ -31,9 +41,12 @@ public final class JobScheduler {
   private final WorkerRegistry membership;
   private final FailureHandler failures;
   private final HostSpeeds hostSpeeds;
-  private final JobDependencies dependencies;
+  private final JobQueue queue;
   private final Map<Long, JobDriver> driversByNumber = new TreeMap<>();
-  private boolean isActivationProposed;
+  // While a change is proposed: the active jobs that it does not affect. Only those advance.
+  private @Nullable Set<ReplicatedJob> unaffectedJobs;
+  private long scheduledVersion = -1;
+  private long scheduledMillis;
 
   public JobScheduler(
       LeaderContext context,
@@ -45,7 +58,7 @@ public final class JobScheduler {
     this.membership = membership;
     this.failures = failures;
     this.hostSpeeds = new HostSpeeds(context::getNowMillis);
-    this.dependencies = new JobDependencies(context);
+    this.queue = new JobQueue(context, cluster, membership, this::findDriver);
   }
 
   public @Nullable JobDriver findDriver(long jobNumber) {
@@ -57,6 +70,14 @@ public final class JobScheduler {
     return job.hasEnded() ? null : findDriver(job.getNumber());
   }
 
+  /** Returns what a job without an error has been waiting for, or "". */
+  public String describeWait(ReplicatedJob job) {
+    JobDriver driver = findDriver(job);
+    return driver != null
+        ? driver.describeWait()
+        : job.hasEnded() ? "" : queue.describePrerequisite(job);
+  }
+
   public void handleSizeError(long jobNumber, String reason) {
     JobDriver driver = findDriver(jobNumber);
     if (driver != null) {
@@ -64,11 +85,11 @@ public final class JobScheduler {
     }
   }
 
-  /** See {@link JobDriver#holdJob}. */
-  public boolean holdActiveJob() {
-    ReplicatedJob job = cluster.getActiveJob();
-    JobDriver driver = job == null ? null : findDriver(job);
-    return driver == null || driver.holdJob();
+  /** Calls {@link JobDriver#holdJob} for every started job, and returns whether all are saved. */
+  public boolean holdJobs() {
+    return driversByNumber.values().stream()
+        .map(JobDriver::holdJob)
+        .reduce(true, Boolean::logicalAnd);
   }
 
   public void closeMasters() {
@@ -77,61 +98,190 @@ public final class JobScheduler {
 
   public void advanceJobs() {
     removeEndedJobs();
-    if (cluster.getInstanceId().isEmpty() || isActivationProposed) {
+    if (cluster.getInstanceId().isEmpty()) {
       return;
     }
-    for (ReplicatedJob job : cluster.getStartedJobs()) {
-      JobDriver driver =
-          driversByNumber.computeIfAbsent(
-              job.getNumber(),
-              _ ->
-                  new JobDriver(
-                      new ActiveJob(context, job),
-                      context,
-                      cluster,
-                      membership,
-                      failures,
-                      hostSpeeds));
-      driver.advanceJob();
-      if (driver.isActive() && !driver.needsWorkersForDrain() && driver.canYieldWorkers()) {
-        reassignWorkers(driver);
+    if (unaffectedJobs == null && isSchedulingDue()) {
+      cluster.getStartedJobs().forEach(this::createDriverIfAbsent);
+      driversByNumber.values().forEach(JobDriver::trackDrains);
+      scheduleJobs();
+    }
+    for (JobDriver driver : List.copyOf(driversByNumber.values())) {
+      if (unaffectedJobs == null || unaffectedJobs.contains(driver.getJob().getReplicated())) {
+        driver.advanceJob();
       }
     }
   }
 
-  private void reassignWorkers(JobDriver activeDriver) {
-    JobDriver drainingDriver =
-        driversByNumber.values().stream()
-            .filter(JobDriver::needsWorkersForDrain)
-            .findFirst()
-            .orElse(null);
-    ReplicatedJob preempted = cluster.getPreemptedJob();
-    if (drainingDriver != null && activeDriver.isPreemptible()) {
-      activeDriver.yieldWorkers();
-      activateJob(
-          drainingDriver.getJob().getReplicated(),
-          preempted == null ? activeDriver.getJob().getReplicated() : preempted);
-    } else if (preempted != null
-        && (activeDriver.isBlocked() || !activeDriver.getJob().isOutcomeProposed())) {
-      activeDriver.yieldWorkers();
-      activateJob(preempted, /* preemptedJob= */ null);
-    } else if (activeDriver.getBlockedMillis() >= Timeouts.BACKFILL_DELAY_MILLIS) {
-      ReplicatedJob nextJob = findNextJob();
-      if (nextJob != null) {
-        activeDriver.yieldWorkers();
-        activateJob(nextJob, /* preemptedJob= */ null);
+  /** A pass takes time in proportion to the workers, so it cannot follow each of their messages. */
+  private boolean isSchedulingDue() {
+    long version = membership.getVersion() + cluster.getAppliedCommandCount();
+    if (version == scheduledVersion
+        && context.getNowMillis() - scheduledMillis < Timeouts.TICK_MILLIS / 2) {
+      return false;
+    }
+    scheduledVersion = version;
+    scheduledMillis = context.getNowMillis();
+    return true;
+  }
+
+  private void createDriverIfAbsent(ReplicatedJob job) {
+    driversByNumber.computeIfAbsent(
+        job.getNumber(),
+        _ ->
+            new JobDriver(
+                new ActiveJob(context, job), context, cluster, membership, failures, hostSpeeds));
+  }
+
+  private void scheduleJobs() {
+    List<QueueEntry> entries = queue.rankJobs();
+    Map<ReplicatedJob, Set<Long>> workersByJob = new LinkedHashMap<>();
+    for (ReplicatedJob job : cluster.getAllocations().listActiveJobs()) {
+      workersByJob.put(job, collectIncarnations(membership.getLiveWorkers(job)));
+    }
+    Optional<Grant> grant =
+        new WorkerAllocator(entries, listPreferredWorkers(), cluster::isDraining, workersByJob)
+            .findGrant();
+    driversByNumber
+        .values()
+        .forEach(driver -> driver.setWaitError(findWaitError(driver, entries, grant)));
+    List<QueueEntry> suspendedEntries =
+        entries.stream()
+            .filter(entry -> entry.isActive() && entry.job().isSuspended() && !entry.isUrgent())
+            .filter(entry -> getDriver(entry).canYieldWorkers(/* isInterrupted= */ false))
+            .toList();
+    if (!suspendedEntries.isEmpty()) {
+      proposeAllocation(workersByJob, suspendedEntries, /* grant= */ null, entries);
+    } else if (grant.isPresent()) {
+      if (grant.get().victims().stream().allMatch(victim -> canYieldTo(victim, grant.get()))) {
+        proposeAllocation(workersByJob, grant.get().victims(), grant.get(), entries);
       }
+    } else if (findExclusiveJob(workersByJob)
+        .filter(cluster.getAllocations()::hasWorkerList)
+        .isPresent()) {
+      proposeAllocation(workersByJob, List.of(), /* grant= */ null, entries);
     }
   }
 
-  private void activateJob(ReplicatedJob job, @Nullable ReplicatedJob preemptedJob) {
-    isActivationProposed = true;
+  private boolean canYieldTo(QueueEntry victim, Grant grant) {
+    return getDriver(victim).canYieldWorkers(grant.entry().canInterrupt(victim));
+  }
+
+  /** Prefers usable workers, then those without another job's partitions, then large ones. */
+  private List<Long> listPreferredWorkers() {
+    Set<Long> usableWorkers = collectIncarnations(membership.getUsableWorkers());
+    Set<Long> owners = new HashSet<>();
+    cluster.getUnfinishedJobs().forEach(job -> owners.addAll(job.getOwners()));
+    return membership.getLiveWorkers().stream()
+        .sorted(
+            Comparator.comparing(
+                    (WorkerInfo worker) -> !usableWorkers.contains(worker.getIncarnation()))
+                .thenComparing(worker -> owners.contains(worker.getIncarnation()))
+                .thenComparing(WorkerInfo::getMemoryBytes, Comparator.reverseOrder()))
+        .map(WorkerInfo::getIncarnation)
+        .toList();
+  }
+
+  /** Returns why an inactive job waits, or why an active one must yield. */
+  private Optional<JobError> findWaitError(
+      JobDriver driver, List<QueueEntry> entries, Optional<Grant> grant) {
+    ReplicatedJob job = driver.getJob().getReplicated();
+    Optional<QueueEntry> entry = entries.stream().filter(each -> each.job().equals(job)).findAny();
+    if (job.isSuspended() && (driver.isActive() || entry.isEmpty())) {
+      return Optional.of(JobError.SUSPENSION);
+    }
+    Optional<QueueEntry> other =
+        driver.isActive()
+            ? grant
+                .filter(each -> entry.filter(each.victims()::contains).isPresent())
+                .map(Grant::entry)
+            : entries.stream().filter(QueueEntry::isActive).findFirst();
+    return entry.flatMap(waiting -> other.map(running -> describeWait(waiting, running)));
+  }
+
+  private JobError describeWait(QueueEntry waiting, QueueEntry running) {
+    String id = running.job().getId();
+    if (running.priority() > waiting.priority()) {
+      return new JobError(
+          ErrorCode.PREEMPTED,
+          "preempted by %s, which runs with priority %d".formatted(id, running.priority()));
+    }
+    return new JobError(
+        ErrorCode.WAITING_FOR_JOB,
+        "waiting for "
+            + id
+            + (waiting.isActive() || waiting.isInterrupted()
+                ? " to move or save its partitions"
+                : ", which got the workers while this job was paused"));
+  }
+
+  /** Proposes that the jobs of {@code yieldingEntries} become inactive, and {@code grant}. */
+  private void proposeAllocation(
+      Map<ReplicatedJob, Set<Long>> workersByJob,
+      List<QueueEntry> yieldingEntries,
+      @Nullable Grant grant,
+      List<QueueEntry> entries) {
+    Command.Builder command = Command.newBuilder();
+    for (QueueEntry entry : entries) {
+      boolean isLender =
+          grant != null
+              && grant.entry().isUrgent()
+              && yieldingEntries.contains(entry)
+              && !entry.job().isSuspended();
+      if (isLender || entry.isInterrupted()) {
+        command.addInterruptedJobIds(entry.job().getId());
+      }
+    }
+    for (QueueEntry entry : yieldingEntries) {
+      getDriver(entry).yieldWorkers();
+      workersByJob.remove(entry.job());
+    }
+    Set<ReplicatedJob> keptJobs = new HashSet<>(workersByJob.keySet());
+    if (grant != null) {
+      keptJobs.remove(grant.entry().job());
+      workersByJob.put(grant.entry().job(), grant.incarnations());
+    }
+    findExclusiveJob(workersByJob)
+        .ifPresentOrElse(
+            job -> command.setJobId(job.getId()).setActivateJob(true),
+            () -> command.setAllocateWorkers(convertAllocations(workersByJob)));
+    unaffectedJobs = keptJobs;
     context.proposeCommand(
-        Command.newBuilder()
-            .setJobId(job.getId())
-            .setActivateJob(true)
-            .setPreemptedJobId(preemptedJob == null ? "" : preemptedJob.getId()),
-        () -> isActivationProposed = false);
+        command,
+        () -> {
+          unaffectedJobs = null;
+          scheduledVersion = -1;
+          if (grant != null && grant.entry().isActive() && !grant.entry().job().hasEnded()) {
+            getDriver(grant.entry()).handleNewWorkers();
+          }
+        });
+  }
+
+  /** Returns the only job if it has every worker and no limit. Joiners then need no command. */
+  private Optional<ReplicatedJob> findExclusiveJob(Map<ReplicatedJob, Set<Long>> workersByJob) {
+    return workersByJob.entrySet().stream()
+        .filter(entry -> entry.getValue().size() == membership.getLiveCount())
+        .map(Map.Entry::getKey)
+        .filter(job -> workersByJob.size() == 1 && !job.hasWorkerLimit() && !job.hasOutcome())
+        .findAny();
+  }
+
+  private static AllocateWorkers convertAllocations(Map<ReplicatedJob, Set<Long>> workersByJob) {
+    AllocateWorkers.Builder allocations = AllocateWorkers.newBuilder();
+    workersByJob.forEach(
+        (job, workers) ->
+            allocations.addAllocationsBuilder().setJobId(job.getId()).addAllIncarnations(workers));
+    return allocations.build();
+  }
+
+  private static Set<Long> collectIncarnations(Collection<WorkerInfo> workers) {
+    return workers.stream()
+        .map(WorkerInfo::getIncarnation)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  private JobDriver getDriver(QueueEntry entry) {
+    return Objects.requireNonNull(findDriver(entry.job().getNumber()));
   }
 
   private void removeEndedJobs() {
@@ -147,33 +297,5 @@ public final class JobScheduler {
         driversByNumber.remove(job.getReplicated().getNumber());
       }
     }
-  }
-
-  /**
-   * Returns the first job in the queue that can run, or else the job whose jar copy failed least
-   * recently, since only an attempt shows whether the disks have space.
-   */
-  private @Nullable ReplicatedJob findNextJob() {
-    List<ReplicatedJob> queue = List.copyOf(cluster.getUnfinishedJobs());
-    Set<Integer> independentIndexes =
-        queue.size() > 1 ? dependencies.getIndependentIndexes(queue) : Set.of();
-    NavigableMap<Long, ReplicatedJob> jobsByJarFailureMillis = new TreeMap<>();
-    for (int index = 0; index < queue.size(); index++) {
-      ReplicatedJob job = queue.get(index);
-      JobDriver driver = findDriver(job.getNumber());
-      boolean canRun =
-          driver == null
-              ? membership.getLiveCount() >= job.getMinWorkerCount()
-              : !driver.isBlocked() && !driver.getJob().isOutcomeProposed();
-      if (canRun && (index == 0 || independentIndexes.contains(index))) {
-        OptionalLong failureMillis =
-            driver == null ? OptionalLong.empty() : driver.findJarFailureMillis();
-        if (failureMillis.isEmpty()) {
-          return job;
-        }
-        jobsByJarFailureMillis.putIfAbsent(failureMillis.getAsLong(), job);
-      }
-    }
-    return jobsByJarFailureMillis.isEmpty() ? null : jobsByJarFailureMillis.firstEntry().getValue();
   }
 }

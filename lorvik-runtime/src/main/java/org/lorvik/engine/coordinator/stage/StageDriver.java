@@ -108,7 +108,7 @@ public final class StageDriver {
     this.memory = memory;
     this.failures = failures;
     this.exits = failures.getTaskExits();
-    this.taskMemory = new TaskMemory(membership, memory, job.getReplicated().getStage());
+    this.taskMemory = new TaskMemory(job.getReplicated(), membership, memory);
     this.speeds = new TaskSpeeds(hostSpeeds);
     attempts = new TaskAttempts(context, membership, messages);
     this.requirements = requirements;
@@ -134,7 +134,13 @@ public final class StageDriver {
     isSuspended = true;
   }
 
-  public void advanceStages() {
+  /** Lets the waiting tasks start on workers that the job has just got. */
+  public void handleNewWorkers() {
+    hasNewWork = true;
+  }
+
+  /** {@code startsTasks} is false while the running attempts should be the last ones. */
+  public void advanceStages(boolean startsTasks) {
     if (memory.lacksMemory()) {
       return;
     }
@@ -156,13 +162,15 @@ public final class StageDriver {
         taskIndex -> "ran task %d of stage '%s'".formatted(taskIndex, getStage().getName()))) {
       return;
     }
-    if (hasNewWork && membership.areAllConnected()) {
-      hasNewWork = false;
-      startAttempts();
+    if (startsTasks) {
+      if (hasNewWork && membership.areAllConnected()) {
+        hasNewWork = false;
+        startAttempts();
+      }
+      duplicateSlowTasks();
     }
-    duplicateSlowTasks();
     if (attempts.isEmpty() && !hasNewWork && !waitingTasks.isEmpty()) {
-      if (membership.getUsableWorkers().isEmpty()) {
+      if (membership.getUsableWorkers(job.getReplicated()).isEmpty()) {
         failures.handleError(ErrorCode.INSUFFICIENT_WORKERS, "every live worker is draining");
       } else {
         failures.handleTaskShortage(taskMemory.describeShortage(), /* lacksDiskSpace= */ false);

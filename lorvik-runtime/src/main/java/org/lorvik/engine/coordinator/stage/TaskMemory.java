@@ -4,8 +4,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.lorvik.engine.coordinator.membership.WorkerRegistry;
+import org.lorvik.engine.coordinator.metadata.ReplicatedJob;
 import org.lorvik.engine.coordinator.resource.JobMemory;
-import org.lorvik.engine.proto.Stage;
 import org.lorvik.engine.proto.WorkerInfo;
 
 /**
@@ -16,6 +16,7 @@ final class TaskMemory {
   // The rest of a worker's memory is for its JVM and for estimates that are too low.
   private static final double TASK_MEMORY_FRACTION = 0.7;
 
+  private final ReplicatedJob job;
   private final WorkerRegistry membership;
   private final JobMemory memory;
   private final Set<Integer> tasksRunAlone = new HashSet<>();
@@ -23,10 +24,11 @@ final class TaskMemory {
   // Workers with at most this much memory per task get no further tasks.
   private long insufficientBytes = Long.MIN_VALUE;
 
-  TaskMemory(WorkerRegistry membership, JobMemory memory, Stage stage) {
+  TaskMemory(ReplicatedJob job, WorkerRegistry membership, JobMemory memory) {
+    this.job = job;
     this.membership = membership;
     this.memory = memory;
-    this.maxGrantedBytes = stage.getMaxTaskMemoryBytes();
+    this.maxGrantedBytes = job.getStage().getMaxTaskMemoryBytes();
   }
 
   long getMaxGrantedBytes() {
@@ -35,7 +37,7 @@ final class TaskMemory {
 
   /** Returns the usable workers that are not known to be too small. */
   List<WorkerInfo> listEligibleWorkers() {
-    return membership.getUsableWorkers().stream()
+    return membership.getUsableWorkers(job).stream()
         .filter(worker -> getTaskBytes(worker, /* otherJobsBytes= */ 0) > insufficientBytes)
         .toList();
   }

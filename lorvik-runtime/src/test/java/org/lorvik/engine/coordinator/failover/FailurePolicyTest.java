@@ -59,7 +59,7 @@ final class FailurePolicyTest {
   private final LinkFaultPolicy links = new LinkFaultPolicy(cluster, workers);
   private final ResourceFaultPolicy resources = new ResourceFaultPolicy(cluster, history);
   private final ActiveJob job =
-      new ActiveJob(context, Objects.requireNonNull(cluster.getActiveJob()));
+      new ActiveJob(context, Objects.requireNonNull(cluster.getAllocations().findExclusiveJob()));
   private final InputPolicy inputs = new InputPolicy(job, context);
   private final AttributionPolicy attribution =
       new AttributionPolicy(job, context, cluster, workers, inputs);

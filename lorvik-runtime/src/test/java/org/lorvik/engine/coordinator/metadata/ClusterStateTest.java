@@ -183,6 +183,6 @@ class ClusterStateTest {
   }
 
   private ReplicatedJob getJob() {
-    return Objects.requireNonNull(state.getActiveJob());
+    return Objects.requireNonNull(state.getAllocations().findExclusiveJob());
   }
 }

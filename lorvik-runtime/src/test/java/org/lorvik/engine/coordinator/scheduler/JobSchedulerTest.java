@@ -148,21 +148,23 @@ class JobSchedulerTest {
         .getImportGraphBuilder()
         .setLocation(nextInput);
 
-    Set<Integer> indexes =
-        JobDependencies.findIndependentIndexes(
-            new GuardedStorage(files, guard), List.of(paused.build(), next.build()));
+    assertThat(isSecondJobIndependent(new GuardedStorage(files, guard), List.of(paused, next)))
+        .isEqualTo(expected);
+  }
 
-    assertThat(indexes.contains(1)).isEqualTo(expected);
+  private static boolean isSecondJobIndependent(Storage storage, List<JobData.Builder> queue) {
+    List<JobData> jobs =
+        List.of(queue.get(0).setNumber(1).build(), queue.get(1).setNumber(2).build());
+    return Set.of().equals(JobDependencies.findPrerequisites(storage, jobs).get(2L));
   }
 
   private static void assertConflict(
       Storage storage, JobSpec first, JobSpec second, boolean expected) {
     for (List<JobSpec> queue : List.of(List.of(first, second), List.of(second, first))) {
       assertThat(
-              JobDependencies.findIndependentIndexes(
-                  storage,
-                  queue.stream().map(spec -> JobData.newBuilder().setSpec(spec).build()).toList()))
-          .isEqualTo(expected ? Set.of(0) : Set.of(0, 1));
+              isSecondJobIndependent(
+                  storage, queue.stream().map(spec -> JobData.newBuilder().setSpec(spec)).toList()))
+          .isEqualTo(!expected);
     }
   }
 }
