@@ -12,11 +12,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -55,6 +57,12 @@ final class Cluster {
 
   /** Whether the jobs are submitted in their order, instead of at random times. */
   boolean submitsInOrder;
+
+  /** By job index, the submission times that replace the default ones. */
+  final Map<Integer, Long> submissionTimes = new HashMap<>();
+
+  /** Completes the specification of the job with an index. */
+  ObjIntConsumer<JobSpec.Builder> specEditor = (_, _) -> {};
 
   /** The {@code peer_checkpoint_interval} of the jobs that have a log. */
   int peerCheckpointInterval;
@@ -105,6 +113,7 @@ final class Cluster {
 
   long maxTaskMemoryBytes = Long.MAX_VALUE;
   private long connectionCount;
+  private final SharingChecker sharingChecker = new SharingChecker(this);
 
   Cluster(EventQueue queue, Scenario scenario) {
     this.queue = queue;
@@ -160,6 +169,22 @@ final class Cluster {
                 queue.scheduleEvent(0, getComputingWorker()::useSpillReserve);
               }
             });
+  }
+
+  /** Gives the jobs random priorities, worker limits and submission times. */
+  void drawSharingOptions() {
+    specEditor =
+        (spec, index) -> {
+          // A job that fits into neither the memory nor the disks of its workers pauses for good.
+          int minWorkers =
+              Math.max(
+                  spec.getRun().getMinWorkers(),
+                  workerMemoryBytes < Scenario.AMPLE_MEMORY_BYTES ? 8 : 1);
+          spec.setPriority(queue.drawElement(List.of(-1, 0, 0, 0, 1, 2)))
+              .setMaxWorkers(queue.drawBoolean(0.4) ? 0 : minWorkers + queue.random.nextInt(3));
+          submissionTimes.put(
+              index, queue.drawDuration(EventQueue.SECOND / 2, 5 * EventQueue.SECOND));
+        };
   }
 
   /** Makes each superstep take minutes, as in a job of six hours. */
@@ -268,9 +293,13 @@ final class Cluster {
         || command.hasStartLinkQuarantine()
         || command.hasEndLinkQuarantine()
         || command.hasResetWorker()
-        || command.hasActivateJob()) {
+        || command.hasActivateJob()
+        || command.hasUnloadPartitions()) {
       countEvent(command.getTypeCase().name());
+    } else if (command.getAllocateWorkers().getAllocationsCount() > 1) {
+      countEvent("concurrent jobs");
     }
+    sharingChecker.observeCommand(command);
     jobs.forEach(job -> job.observeCommand(command));
     faults.drawFault(command.hasDecideOutcome() || command.hasStartEpoch() ? 4 : 1);
   }

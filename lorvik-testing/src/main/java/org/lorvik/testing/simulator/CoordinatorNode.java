@@ -1,5 +1,6 @@
 package org.lorvik.testing.simulator;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ final class CoordinatorNode implements CoordinatorNetwork {
   final Coordinator coordinator;
   private final Cluster cluster;
   private final Map<Long, ControlConnection> connections = new LinkedHashMap<>();
+  private final Map<Long, Long> incarnationsByConnection = new HashMap<>();
 
   /** The term in which this process believes that it leads, or 0. */
   long term;
@@ -59,6 +61,10 @@ final class CoordinatorNode implements CoordinatorNetwork {
       if (!message.hasHeartbeat() && !message.hasKeepalive()) {
         cluster.queue.printTrace(
             () -> "c" + host + " <- connection " + connectionId + " " + message);
+      }
+      if (message.hasRegister()) {
+        incarnationsByConnection.put(
+            connectionId, message.getRegister().getInfo().getIncarnation());
       }
       coordinator.onWorkerMessage(connectionId, message);
     }
@@ -112,6 +118,13 @@ final class CoordinatorNode implements CoordinatorNetwork {
     if (message.hasRunSuperstep()) {
       boolean isDeposed = !equals(cluster.log.findLeader());
       cluster.jobs.forEach(job -> job.observeSuperstepStart(message, isDeposed));
+    }
+    if (cluster.jobs.size() > 1
+        && (message.hasRunTask() || message.hasConfigure() || message.hasPreload())) {
+      SharingChecker.checkMessage(
+          coordinator.takeSnapshot(),
+          incarnationsByConnection.getOrDefault(connectionId, 0L),
+          message);
     }
     ControlConnection connection = connections.get(connectionId);
     if (connection != null) {

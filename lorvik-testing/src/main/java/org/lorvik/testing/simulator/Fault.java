@@ -27,7 +27,10 @@ enum Fault {
   HOLD_BELOW_MIN_WORKERS(1),
   HOLD_STORAGE_OUTAGE(1),
   // Only in the scenarios with scarce memory.
-  FAIL_ALLOCATION(0);
+  FAIL_ALLOCATION(0),
+  // Only in the scenarios of a shared cluster.
+  SUSPEND_JOB(0),
+  HOLD_JOBS(0);
 
   final int maxWeight;
 

@@ -156,6 +156,14 @@ final class FaultInjector {
         cluster.storage.damageTemporaryFiles();
       }
       case CANCEL_JOB -> queue.drawElement(cluster.jobs).requestCancellation();
+      case SUSPEND_JOB -> {
+        ObservedJob job = queue.drawElement(cluster.jobs);
+        job.requestSuspension();
+        queue.scheduleEvent(duration, job::requestResumption);
+      }
+      case HOLD_JOBS -> {
+        var _ = leader != null && leader.coordinator.holdJobs();
+      }
       case HOLD_BELOW_MIN_WORKERS -> {
         int minWorkers =
             cluster.scenario.jobs().stream()

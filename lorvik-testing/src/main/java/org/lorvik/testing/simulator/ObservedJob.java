@@ -8,6 +8,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Command;
@@ -58,7 +60,7 @@ final class ObservedJob {
             .putParameters("job_index", Integer.toString(index));
     // Every graph and every strategy occurs with both timings.
     boolean isEarly = (plan.workload().graphIndex() + plan.strategy().getNumber()) % 2 == 0;
-    this.spec =
+    JobSpec.Builder builder =
         JobSpec.newBuilder()
             .setSubmissionKey("key-" + index)
             .setOutputLocation("mem:/output-" + index)
@@ -76,12 +78,15 @@ final class ObservedJob {
                     .setRecoveryStrategy(plan.strategy())
                     .setRouting(plan.routing())
                     .setDelivery(
-                        isEarly ? DeliveryTiming.DELIVERY_EARLY : DeliveryTiming.DELIVERY_LATE))
-            .build();
+                        isEarly ? DeliveryTiming.DELIVERY_EARLY : DeliveryTiming.DELIVERY_LATE));
+    cluster.specEditor.accept(builder, index);
+    this.spec = builder.build();
     cluster.queue.scheduleEvent(
-        cluster.submitsInOrder
-            ? 2 * EventQueue.SECOND + index
-            : cluster.queue.drawDuration(1000, EventQueue.SECOND),
+        cluster.submissionTimes.getOrDefault(
+            index,
+            cluster.submitsInOrder
+                ? 2 * EventQueue.SECOND + index
+                : cluster.queue.drawDuration(1000, EventQueue.SECOND)),
         this::submitJob);
   }
 
@@ -109,6 +114,27 @@ final class ObservedJob {
       isCancellationRequested = true;
       var _ = leader.coordinator.cancelJob(id);
     }
+  }
+
+  void requestSuspension() {
+    CoordinatorNode leader = cluster.log.findLeader();
+    if (leader != null && !id.isEmpty()) {
+      var _ = leader.coordinator.setSuspended(id, true);
+    }
+  }
+
+  /** Repeats the request until a leader confirms it. */
+  void requestResumption() {
+    CoordinatorNode leader = cluster.log.findLeader();
+    CompletableFuture<Void> request =
+        leader == null ? new CompletableFuture<>() : leader.coordinator.setSuspended(id, false);
+    cluster.queue.scheduleEvent(
+        EventQueue.SECOND,
+        () -> {
+          if (request.state() != Future.State.SUCCESS) {
+            requestResumption();
+          }
+        });
   }
 
   void observeSuperstepStart(CoordinatorMessage message, boolean isSenderDeposed) {

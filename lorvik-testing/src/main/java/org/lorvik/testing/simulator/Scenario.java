@@ -259,6 +259,30 @@ record Scenario(
     return copyScenario(workerMemoryBytes, Stream.concat(Stream.of(first), jobs.stream()).toList());
   }
 
+  /** Returns this scenario with three or four jobs, which clients suspend and hold. */
+  Scenario addSharingJobs(EventQueue queue) {
+    Stream<JobPlan> furtherJobs = Stream.generate(() -> drawJob(queue, workerCount));
+    return new Scenario(
+        coordinatorCount,
+        workerCount,
+        workerMemoryBytes,
+        logBudgetBytes,
+        maxLatency,
+        maxWorkDuration,
+        maxCommitLatency,
+        Stream.of(
+                faultWeights,
+                Collections.nCopies(1 + faultWeights.size() / 3, Fault.SUSPEND_JOB),
+                List.of(Fault.HOLD_JOBS, Fault.CHANGE_LEADER))
+            .flatMap(List::stream)
+            .toList(),
+        2 * maxFaultCount,
+        faultProbability,
+        frameAnomalyProbability,
+        domainCount,
+        Stream.concat(jobs.stream(), furtherJobs).limit(3 + queue.random.nextInt(2)).toList());
+  }
+
   Scenario withWorkerMemory(long memoryBytes) {
     return copyScenario(memoryBytes, jobs);
   }

@@ -48,6 +48,11 @@ final class SimulatedLog {
     return leader != null && leader.term == term && hasQuorum(leader) ? leader : null;
   }
 
+  /** Returns the state after all committed commands. */
+  ClusterSnapshot takeSnapshot() {
+    return referenceReplica.takeSnapshot();
+  }
+
   long getLastEpoch() {
     return referenceReplica.takeSnapshot().getLastEpoch();
   }

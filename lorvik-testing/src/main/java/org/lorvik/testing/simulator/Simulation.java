@@ -31,6 +31,10 @@ final class Simulation {
     EventQueue queue = new EventQueue(seed, printsTrace);
     Scenario scenario = Scenario.drawScenario(queue);
     boolean needsDisk = seed % 16 == 15;
+    boolean isShared = seed % 9 == 5;
+    if (isShared) {
+      scenario = scenario.addSharingJobs(queue);
+    }
     if (seed % 8 == 7) {
       scenario = scenario.limitMemory(needsDisk ? 8 : 2);
     } else if (seed % 4 == 2) {
@@ -50,6 +54,9 @@ final class Simulation {
         cluster -> {
           cluster.peerCheckpointInterval = peerInterval;
           cluster.setSpillCapacity(needsDisk ? Long.MAX_VALUE : 0);
+          if (isShared) {
+            cluster.drawSharingOptions();
+          }
           if (seed % 16 == 11) {
             cluster.useSpillReserves();
           }

@@ -35,6 +35,8 @@ class SimulatorTest {
             "FAILED",
             "CANCELLED",
             "ACTIVATE_JOB",
+            "UNLOAD_PARTITIONS",
+            "concurrent jobs",
             "ARCHIVE_EVENTS",
             "ARCHIVE_RECORDS",
             "recovery",

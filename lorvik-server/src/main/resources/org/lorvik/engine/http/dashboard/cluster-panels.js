@@ -17,7 +17,7 @@ export function renderConnection(problem, dataAgeMs) {
   ]);
 }
 
-export function renderCluster({ coordinators, workers }) {
+export function renderCluster({ coordinators, workers }, selectedJob) {
   const liveWorkers = workers.filter((worker) => worker.alive);
   const lostCount = workers.length - liveWorkers.length;
   updateChildren("cluster", [
@@ -29,7 +29,10 @@ export function renderCluster({ coordinators, workers }) {
     createBadge("normal", formatQuantity(liveWorkers.length, "live worker")),
     ...(lostCount ? [createBadge("lost", `${formatCount(lostCount)} lost`)] : []),
   ]);
-  renderStragglers(liveWorkers.filter((worker) => worker.partitions.length));
+  // The supersteps of concurrent jobs are not comparable.
+  const owners = liveWorkers.filter((worker) => worker.partitions.length);
+  const jobId = (owners.find((worker) => worker.job === selectedJob?.id) ?? owners[0])?.job;
+  renderStragglers(owners.filter((worker) => worker.job === jobId));
   const sumValues = (getValue) => liveWorkers.reduce((sum, worker) => sum + getValue(worker), 0);
   const getMemory = (worker) => worker.metrics.native_memory_bytes;
   renderMeters(

@@ -21,6 +21,13 @@ function createHeading(job) {
   ];
 }
 
+function listSchedulingOptions(job) {
+  return [
+    ...(job.priority ? [`priority ${job.priority}`] : []),
+    ...(job.max_workers ? [`at most ${formatQuantity(job.max_workers, "worker")}`] : []),
+  ];
+}
+
 function createDefinitions(entries) {
   return entries
     .filter(([, value]) => value !== null)
@@ -47,7 +54,7 @@ export function renderJobList(jobs, selectedJob, nowMs) {
       "a",
       "job",
       ...createHeading(job),
-      createElement("small", "name", job.id),
+      createElement("small", "name", [job.id, ...listSchedulingOptions(job)].join(", ")),
       createElement("small", "name", formatDateTime(job.submit_time_ms) + duration),
       ...(job.input ? [createLocation("from", job.input)] : []),
       createLocation("to", job.output),
@@ -79,6 +86,7 @@ export function renderJob(job, history, ranges, workers, nowMs) {
     createElement("div", "", job.state === "PAUSED" ? describeRemedy(job, workers) : ""),
   ]);
   const partitionCount = ranges.reduce((sum, range) => sum + range.count, 0);
+  const workerCount = workers.filter((worker) => worker.job === job.id).length;
   updateChildren(
     "figures",
     createDefinitions([
@@ -88,6 +96,8 @@ export function renderJob(job, history, ranges, workers, nowMs) {
       ["Vertices", job.vertex_count ? formatCount(job.vertex_count) : null],
       ["Edges", job.edge_count ? formatCount(job.edge_count) : null],
       ["Partitions", partitionCount ? formatCount(partitionCount) : null],
+      ["Priority", job.priority || null],
+      ["Workers", job.max_workers && `${workerCount} of at most ${job.max_workers}`],
     ]),
   );
   renderDetails(job);
@@ -95,6 +105,12 @@ export function renderJob(job, history, ranges, workers, nowMs) {
 }
 
 function describeRemedy(job, workers) {
+  if (job.is_suspended) {
+    return `Resume it with 'lorvik job resume ${job.id}'.`;
+  }
+  if (["PREEMPTED", "WAITING_FOR_JOB"].includes(job.error_code)) {
+    return "The job resumes by itself once it gets workers again.";
+  }
   // The coordinator counts draining workers towards min_workers.
   const liveCount = workers.filter((worker) => worker.alive).length;
   const missingCount = Number(job.options.min_workers ?? 1) - liveCount;

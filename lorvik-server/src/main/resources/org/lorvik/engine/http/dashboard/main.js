@@ -88,7 +88,7 @@ async function refreshPage() {
     ? jobHistory.endMs
     : Math.max(jobHistory.endMs, cluster.time_ms);
   const startMs = performance.now();
-  renderCluster(cluster);
+  renderCluster(cluster, job);
   renderJobList(jobs, job, cluster.time_ms);
   renderMissingJob(job, requestedId);
   if (job) {

@@ -7,7 +7,12 @@ const MAX_CELL_SIZE = 18;
 const MAX_HEIGHT = 560;
 
 export function drawPartitionMap(chart, history, ranges, workers) {
-  const boxes = groupPartitions(history, ranges, workers);
+  // The partitions of a suspended or preempted job have no worker.
+  const boxes = groupPartitions(
+    history,
+    ranges.filter((range) => range.worker),
+    workers,
+  );
   if (!boxes.length) {
     chart.startFrame(24, "No partitions");
     chart.drawText("muted", "No partitions are assigned.", 0, 12);
@@ -39,7 +44,7 @@ function groupPartitions(history, ranges, workers) {
   }
   // The workers' current state says nothing about a job that has ended or not started.
   for (const worker of history.hasEnded || !ranges.length ? [] : workers) {
-    if (worker.alive) {
+    if (worker.alive && (worker.job === history.jobId || boxes.has(worker.id))) {
       getBox(worker.id).worker = worker;
     }
   }
