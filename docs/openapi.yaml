@@ -59,10 +59,10 @@ paths:
   /api/v1/hold:
     post:
       operationId: holdCluster
-      summary: Makes the running job take a checkpoint at its next barrier, and wait there until 5 s after the last request
+      summary: Makes each started job take a checkpoint at its next barrier, and wait there until 5 s after the last request
       responses:
         "200":
-          description: Whether further requests would save no more of the job's work
+          description: Whether further requests would save no more work
           content: {application/json: {schema: {type: object, required: [is_saved], properties: {is_saved: {type: boolean}}}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/workers/{id}/drain:
@@ -149,6 +149,26 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}/suspend:
+    post:
+      operationId: suspendJob
+      summary: Makes a job take a checkpoint and release its workers, unless it has ended or is publishing its output
+      parameters: [$ref: "#/components/parameters/Id"]
+      responses:
+        "200":
+          description: The job without its partitions, once the request is committed
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}/resume:
+    post:
+      operationId: resumeJob
+      summary: Returns a suspended job to the queue
+      parameters: [$ref: "#/components/parameters/Id"]
+      responses:
+        "200":
+          description: The job without its partitions, once the request is committed
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/jars/{id}:
     put:
       operationId: uploadJar
@@ -198,6 +218,8 @@ components:
       properties:
         submission_key: {type: string, description: "Chosen by the client; makes a retry idempotent"}
         name: {type: string, maxLength: 200, description: "A label without control characters"}
+        priority: {type: integer, description: "A job runs before those with a lower value, and preempts them"}
+        max_workers: {type: integer, minimum: 0, description: "The job leaves the other workers to the next job. 0 means no limit."}
         output_location: {type: string, description: "A new or empty directory"}
         generate: {$ref: "#/components/schemas/GenerateSpec"}
         import_graph: {$ref: "#/components/schemas/InputSpec"}
@@ -276,6 +298,9 @@ components:
         reason: {type: [string, "null"]}
         error_code: {type: [string, "null"], description: "Null unless the state is PAUSED or FAILED. http-api.md lists the codes."}
         lacks_memory: {type: boolean}
+        is_suspended: {type: boolean, description: "A client has suspended the job. It has stopped once error_code is SUSPENDED."}
+        priority: {type: integer}
+        max_workers: {type: [integer, "null"]}
         spilled_bytes: {type: integer, format: int64, description: "The data that was only on the workers' disks after the last superstep"}
         peak_spilled_bytes: {type: integer, format: int64, description: "The maximum of `spilled_bytes` over the supersteps"}
         spill_wait_ms: {type: integer, format: int64, description: "The time that the slowest workers waited for that data"}
@@ -350,7 +375,7 @@ components:
         version: {type: [string, "null"]}
     Worker:
       type: object
-      required: [id, pid, alive, draining, host, port, failure_domain, data_directory, thread_count, memory_bytes, metrics, partitions, version, refusal]
+      required: [id, pid, alive, draining, host, port, failure_domain, data_directory, thread_count, memory_bytes, metrics, partitions, job, version, refusal]
       properties:
         id: {type: string}
         pid: {type: integer, format: int64}
@@ -364,6 +389,7 @@ components:
         memory_bytes: {type: integer, format: int64}
         metrics: {$ref: "#/components/schemas/IntegerMap"}
         partitions: {$ref: "#/components/schemas/PartitionIds"}
+        job: {type: [string, "null"], description: "The id of the job that has this worker"}
         version: {type: string}
         refusal: {type: [string, "null"]}
     EventPage:

@@ -66,6 +66,23 @@ def test_cancels_job_after_timeout(client: lorvik.Client, edges: Path, tmp_path:
         job.wait_for_completion(timeout=120)
 
 
+def test_suspends_and_resumes_job(client: lorvik.Client, edges: Path, tmp_path: Path) -> None:
+    job = client.submit_run(
+        "pagerank",
+        input=edges,
+        output=tmp_path / "out",
+        parameters={"iterations": 10},
+        fields={"min_superstep_ms": 100},
+        priority=-2,
+        max_workers=1,
+    )
+    status = job.suspend()
+    assert (status.is_suspended, status.priority, status.max_workers) == (True, -2, 1)
+    next(each for each in job.follow_events() if getattr(each, "error_code", None) == "SUSPENDED")
+    assert not job.resume().is_suspended
+    assert job.wait_for_completion(timeout=120).superstep == 10
+
+
 def test_follows_job_through_failover(
     cluster: Path,
     client: lorvik.Client,

@@ -68,7 +68,6 @@ public final class FinalCheckpoint {
             job ->
                 job.timeBreakdownMs().getOrDefault("supersteps", 0L)
                     / Math.max(1, job.superstep() + 1))
-        .max()
-        .orElse(0);
+        .sum();
   }
 }

@@ -38,7 +38,7 @@ class PausedJobTest {
       Scenario.JobPlan.createDefault(new Workload(Workload.Program.PAGERANK, 3), 3);
 
   /** An action that runs once its condition holds and the previous step has run. */
-  private record Step(Predicate<Cluster> condition, Consumer<Cluster> action) {}
+  record Step(Predicate<Cluster> condition, Consumer<Cluster> action) {}
 
   private static final Step KILL_WORKER =
       new Step(
@@ -371,8 +371,7 @@ class PausedJobTest {
         0, createScenario(first, second).withWorkerMemory(graphBytes * 48 / 100), setup, steps);
   }
 
-  private static Cluster runJobs(
-      int seed, Scenario scenario, Consumer<Cluster> setup, Step... steps) {
+  static Cluster runJobs(int seed, Scenario scenario, Consumer<Cluster> setup, Step... steps) {
     Queue<Step> remainingSteps = new ArrayDeque<>(List.of(steps));
     Cluster cluster =
         Simulation.runScenario(
@@ -453,11 +452,11 @@ class PausedJobTest {
     return getStatus(cluster, 1).getState() == JobState.RUNNING;
   }
 
-  private static JobStatus getStatus(Cluster cluster, int jobIndex) {
+  static JobStatus getStatus(Cluster cluster, int jobIndex) {
     return getLeader(cluster).listJobs().get(jobIndex);
   }
 
-  private static Coordinator getLeader(Cluster cluster) {
+  static Coordinator getLeader(Cluster cluster) {
     return Objects.requireNonNull(cluster.log.findLeader()).coordinator;
   }
 }

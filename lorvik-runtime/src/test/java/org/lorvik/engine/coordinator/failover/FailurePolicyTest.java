@@ -155,7 +155,8 @@ final class FailurePolicyTest {
       boolean runsUserCode, int exitCount, boolean expectsFailure) {
     List<ErrorCode> codes = new ArrayList<>();
     var exits =
-        new RepeatedExitPolicy(context, workers, runsUserCode, error -> codes.add(error.code()));
+        new RepeatedExitPolicy(
+            job.getReplicated(), context, workers, runsUserCode, error -> codes.add(error.code()));
     for (int index = 0; index < exitCount; index++) {
       workers.addMember(WORKER);
       workers.evictWorker(WORKER.getIncarnation(), "the process has exited", /* hasExited= */ true);

@@ -1,0 +1,347 @@
+package org.lorvik.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
+import static org.lorvik.testing.simulator.EventQueue.SECOND;
+import static org.lorvik.testing.simulator.PausedJobTest.getLeader;
+import static org.lorvik.testing.simulator.PausedJobTest.getStatus;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.engine.proto.ErrorCode;
+import org.lorvik.engine.proto.JobSpec;
+import org.lorvik.engine.proto.JobState;
+import org.lorvik.engine.proto.JobStatus;
+import org.lorvik.engine.proto.PartitionStatus;
+import org.lorvik.engine.proto.WorkerStatus;
+import org.lorvik.testing.simulator.PausedJobTest.Step;
+
+/**
+ * Jobs are suspended, preempted and run side by side on four workers. The invariants check that no
+ * live worker repeats a call, that the workers are disjoint, and that every output is exact.
+ */
+class SharingTest {
+  private static final Workload WORKLOAD =
+      new Workload(Workload.Program.PAGERANK, Workload.MEDIUM_GRAPH);
+  private static final Scenario.JobPlan LONG_JOB =
+      Scenario.JobPlan.createDefault(WORKLOAD, 100).withMinSuperstepMillis(1000);
+  private static final Scenario.JobPlan SHORT_JOB =
+      Scenario.JobPlan.createDefault(WORKLOAD, 100).withMinSuperstepMillis(200);
+  // The first job is then in its fifth superstep.
+  private static final long LATE_SUBMISSION_TIME = 7 * SECOND;
+
+  /** A job, with its options and submission time. */
+  private record Submission(Scenario.JobPlan plan, int priority, int maxWorkers, long time) {
+    Submission(Scenario.JobPlan plan, int maxWorkers) {
+      this(plan, /* priority= */ 0, maxWorkers, 2 * SECOND);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void suspendedJobFreesItsWorkersAndSurvivesRestartWithFewer(int checkpointInterval) {
+    Scenario.JobPlan plan =
+        Scenario.JobPlan.createDefault(WORKLOAD, checkpointInterval).withMinSuperstepMillis(200);
+    Cluster cluster =
+        runJobs(
+            List.of(new Submission(plan, 0), new Submission(SHORT_JOB, 0)),
+            new Step(hasSuperstep(0, 5), each -> each.jobs.getFirst().requestSuspension()),
+            new Step(hasState(1, JobState.COMPLETED), _ -> {}),
+            new Step(
+                each -> each.queue.getTime() > 20 * SECOND,
+                each -> {
+                  assertThat(getStatus(each, 0).getErrorCode()).isEqualTo(ErrorCode.SUSPENDED);
+                  assertThat(getLeader(each).listWorkers())
+                      .map(WorkerStatus::getMetrics)
+                      .allMatch(used -> used.getNativeMemoryBytes() + used.getLogBytes() == 0);
+                  each.workers.forEach(WorkerNode::killProcess);
+                  each.log.electLeader();
+                  each.addWorker();
+                }),
+            new Step(
+                each -> each.queue.getTime() > 60 * SECOND,
+                each -> {
+                  assertThat(getStatus(each, 0).getErrorCode()).isEqualTo(ErrorCode.SUSPENDED);
+                  each.jobs.getFirst().requestResumption();
+                }));
+
+    assertCompletionWithoutRedo(cluster);
+    assertThat(getStatus(cluster, 0).getEventTotals().getSuperstepMs()).isLessThan(10_000);
+  }
+
+  @Test
+  void jobThatIsSuspendedInTheQueueStartsOnlyAfterItsResumption() {
+    Cluster cluster =
+        runJobs(
+            List.of(new Submission(SHORT_JOB, 0), new Submission(SHORT_JOB, 0)),
+            new Step(hasSuperstep(0, 1), each -> each.jobs.get(1).requestSuspension()),
+            new Step(hasState(0, JobState.COMPLETED), each -> each.log.electLeader()),
+            new Step(
+                each -> each.queue.getTime() > 30 * SECOND,
+                each -> {
+                  assertThat(getStatus(each, 1).getErrorCode()).isEqualTo(ErrorCode.SUSPENDED);
+                  assertThat(each.log.takeSnapshot().getJobs(1).hasClaim()).isFalse();
+                  each.jobs.get(1).requestResumption();
+                }));
+
+    assertCompletionWithoutRedo(cluster);
+  }
+
+  @Test
+  void suspendedJobWithLostPartitionsKeepsItsSurvivorsUntilItCanCheckpoint() {
+    Cluster cluster =
+        runJobs(
+            List.of(new Submission(SHORT_JOB.withMinWorkers(4), 0), new Submission(LONG_JOB, 0)),
+            new Step(hasSuperstep(0, 5), each -> each.workers.getFirst().killProcess()),
+            new Step(hasState(0, JobState.PAUSED), each -> each.jobs.get(0).requestSuspension()),
+            new Step(
+                hasSuperstep(1, 3),
+                each -> {
+                  assertThat(getStatus(each, 0).getReason()).contains("stay on the workers");
+                  each.addWorker();
+                }),
+            new Step(
+                each -> each.getEventCount("UNLOAD_PARTITIONS") == 1,
+                each -> assertThat(getStatus(each, 1).getSuperstep()).isLessThan(8)),
+            new Step(
+                hasState(1, JobState.COMPLETED), each -> each.jobs.get(0).requestResumption()));
+
+    assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2).containsEntry("recovery", 1);
+  }
+
+  @Test
+  void higherPriorityStartsWithinOneSuperstepAndOneCheckpoint() {
+    AtomicInteger superstep = new AtomicInteger();
+    Cluster cluster =
+        runJobs(
+            List.of(
+                new Submission(LONG_JOB, 0), new Submission(SHORT_JOB, 1, 0, LATE_SUBMISSION_TIME)),
+            new Step(_ -> true, each -> superstep.set(getStatus(each, 0).getSuperstep())),
+            new Step(
+                hasState(1, JobState.RUNNING),
+                each -> {
+                  JobStatus preempted = getStatus(each, 0);
+                  assertThat(preempted.getErrorCode()).isEqualTo(ErrorCode.PREEMPTED);
+                  assertThat(preempted.getCheckpointSuperstep()).isEqualTo(superstep.get() + 1);
+                  each.log.electLeader();
+                }),
+            new Step(
+                hasState(1, JobState.COMPLETED),
+                each ->
+                    assertThat(getStatus(each, 0).getSuperstep()).isEqualTo(superstep.get() + 1)));
+
+    assertCompletionWithoutRedo(cluster);
+  }
+
+  @Test
+  void importYieldsBetweenTasksAndRepeatsNone() {
+    List<Integer> taskCounts = new ArrayList<>();
+    for (int priority : List.of(0, 1)) {
+      AtomicInteger taskCount = new AtomicInteger();
+      runJobs(
+          each -> {
+            each.splitImportTasks();
+            each.taskListener =
+                _ -> {
+                  taskCount.incrementAndGet();
+                  each.getComputingWorker().process.delayResult(SECOND);
+                };
+          },
+          List.of(
+              new Submission(SHORT_JOB, 0),
+              new Submission(SHORT_JOB, priority, 0, LATE_SUBMISSION_TIME)),
+          new Step(
+              hasState(1, JobState.COMPLETED),
+              each ->
+                  assertThat(getStatus(each, 0).getStageName().isEmpty())
+                      .isEqualTo(priority == 0)));
+      taskCounts.add(taskCount.get());
+    }
+
+    assertThat(taskCounts.getLast()).isEqualTo(taskCounts.getFirst());
+  }
+
+  /** The third job reads the second one's output, so the second one preempts the first. */
+  @Test
+  void readerWaitsForItsWriterAndLendsItItsPriority() {
+    JobSpec.Builder reader = JobSpec.newBuilder().setOutputLocation("mem:/output-2").setPriority(5);
+    reader.getImportGraphBuilder().setLocation("mem:/output-1");
+    Cluster cluster =
+        runJobs(
+            List.of(new Submission(LONG_JOB, 0), new Submission(SHORT_JOB, 0)),
+            new Step(
+                hasSuperstep(0, 2),
+                each -> {
+                  var _ = getLeader(each).submitJob(reader.build());
+                }),
+            new Step(
+                hasSuperstep(1, 10),
+                each -> {
+                  assertThat(getStatus(each, 0).getErrorCode()).isEqualTo(ErrorCode.PREEMPTED);
+                  assertThat(getStatus(each, 2).getState()).isEqualTo(JobState.QUEUED);
+                  assertThat(getStatus(each, 2).getReason()).startsWith("waiting for job-2");
+                  var _ = getLeader(each).cancelJob(getStatus(each, 2).getId());
+                }));
+
+    assertCompletionWithoutRedo(cluster);
+  }
+
+  @Test
+  void higherPriorityDoesNotWaitForCheckpointThatStorageRefuses() {
+    Cluster cluster =
+        runJobs(
+            each ->
+                each.storage.requestListener =
+                    (_, location) -> {
+                      if (location.contains("/checkpoint-") && !each.jobs.get(1).hasEnded()) {
+                        each.storage.startOutage(1, 1);
+                      }
+                    },
+            List.of(
+                new Submission(LONG_JOB, 0), new Submission(SHORT_JOB, 1, 0, LATE_SUBMISSION_TIME)),
+            new Step(
+                hasState(1, JobState.COMPLETED),
+                each -> assertThat(getStatus(each, 0).getCheckpointSuperstep()).isEqualTo(-1)));
+
+    assertCompletionWithoutRedo(cluster);
+  }
+
+  /** The other job has started later epochs, so its workers would drop the older epoch's frames. */
+  @Test
+  void unlimitedJobRunsBesideLimitedOnesAndThenGetsTheirWorkers() {
+    Scenario.JobPlan movingJob =
+        Scenario.JobPlan.createDefault(WORKLOAD, 2).withMinSuperstepMillis(1000);
+    Cluster cluster =
+        runJobs(
+            List.of(new Submission(SHORT_JOB, 2), new Submission(movingJob, 0)),
+            new Step(
+                hasSuperstep(1, 0),
+                each -> {
+                  assertThat(getOwners(each, 0))
+                      .hasSize(2)
+                      .doesNotContainAnyElementsOf(getOwners(each, 1));
+                  each.workers.stream()
+                      .filter(worker -> getOwners(each, 0).contains(worker.getId()))
+                      .forEach(WorkerNode::resetConnection);
+                }));
+
+    assertCompletionWithoutRedo(cluster);
+    assertThat(getOwners(cluster, 1)).hasSize(4);
+  }
+
+  @Test
+  void lossInOneJobDoesNotDisturbAnotherAndGetsFreeWorker() {
+    AtomicLong epoch = new AtomicLong();
+    Cluster cluster =
+        runJobs(
+            List.of(new Submission(SHORT_JOB, 1), new Submission(LONG_JOB, 2)),
+            new Step(
+                hasSuperstep(1, 1),
+                each -> {
+                  epoch.set(each.log.takeSnapshot().getJobs(1).getEpoch());
+                  each.workers.stream()
+                      .filter(worker -> getOwners(each, 0).contains(worker.getId()))
+                      .forEach(WorkerNode::killProcess);
+                }));
+
+    assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2).containsEntry("recovery", 1);
+    assertThat(cluster.log.takeSnapshot().getJobs(1).getEpoch()).isEqualTo(epoch.get());
+    assertThat(getStatus(cluster, 1).getEventTotals().getLostWorkerCount()).isZero();
+  }
+
+  @Test
+  void preemptedJobContinuesOnTheWorkersThatHigherPriorityLeaves() {
+    Cluster cluster =
+        runJobs(
+            List.of(
+                new Submission(LONG_JOB, 0), new Submission(SHORT_JOB, 1, 1, LATE_SUBMISSION_TIME)),
+            new Step(
+                hasSuperstep(1, 10),
+                each -> {
+                  assertThat(getStatus(each, 0).getState()).isEqualTo(JobState.RUNNING);
+                  assertThat(getOwners(each, 0)).hasSize(3);
+                }));
+
+    assertCompletionWithoutRedo(cluster);
+  }
+
+  @Test
+  void holdSavesRunningJobAndTheOneThatItHasOvertaken() {
+    Cluster cluster =
+        runJobs(
+            List.of(new Submission(SHORT_JOB.withMinWorkers(4), 0), new Submission(LONG_JOB, 0)),
+            new Step(hasSuperstep(0, 5), each -> each.workers.getFirst().killProcess()),
+            new Step(hasSuperstep(1, 3), Cluster::addWorker),
+            new Step(
+                each -> getStatus(each, 0).getErrorCode() == ErrorCode.WAITING_FOR_JOB, _ -> {}),
+            new Step(
+                each -> getLeader(each).holdJobs(),
+                each ->
+                    assertThat(getLeader(each).listJobs())
+                        .allMatch(job -> job.getCheckpointSuperstep() == job.getSuperstep())
+                        .allMatch(job -> job.getSuperstep() < 10)));
+
+    assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2).containsEntry("recovery", 1);
+  }
+
+  private static void assertCompletionWithoutRedo(Cluster cluster) {
+    assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2).doesNotContainKey("recovery");
+    for (int index = 0; index < 2; index++) {
+      JobStatus status = getStatusWithPartitions(cluster, index);
+      assertThat(status.getPartitionsList())
+          .allMatch(partition -> partition.getComputeCount() == status.getSuperstep() + 1);
+    }
+  }
+
+  private static Predicate<Cluster> hasSuperstep(int jobIndex, int superstep) {
+    return cluster -> getStatus(cluster, jobIndex).getSuperstep() >= superstep;
+  }
+
+  private static Predicate<Cluster> hasState(int jobIndex, JobState state) {
+    return cluster -> getStatus(cluster, jobIndex).getState() == state;
+  }
+
+  private static Set<String> getOwners(Cluster cluster, int jobIndex) {
+    return getStatusWithPartitions(cluster, jobIndex).getPartitionsList().stream()
+        .map(PartitionStatus::getWorker)
+        .collect(Collectors.toSet());
+  }
+
+  private static JobStatus getStatusWithPartitions(Cluster cluster, int jobIndex) {
+    return getLeader(cluster).getJobStatus(getStatus(cluster, jobIndex).getId()).orElseThrow();
+  }
+
+  private static Cluster runJobs(List<Submission> submissions, Step... steps) {
+    return runJobs(_ -> {}, submissions, steps);
+  }
+
+  private static Cluster runJobs(
+      Consumer<Cluster> setup, List<Submission> submissions, Step... steps) {
+    return PausedJobTest.runJobs(
+        /* seed= */ 0,
+        Scenario.createWithoutFaults(
+            /* workerCount= */ 4,
+            10 * MILLISECOND,
+            Scenario.AMPLE_LOG_BYTES,
+            submissions.stream().map(Submission::plan).toArray(Scenario.JobPlan[]::new)),
+        cluster -> {
+          cluster.specEditor =
+              (spec, index) -> {
+                Submission submission = submissions.get(index);
+                spec.setPriority(submission.priority()).setMaxWorkers(submission.maxWorkers());
+                cluster.submissionTimes.put(index, submission.time() + index);
+              };
+          setup.accept(cluster);
+        },
+        steps);
+  }
+}
