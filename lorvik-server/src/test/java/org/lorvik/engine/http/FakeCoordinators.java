@@ -213,7 +213,8 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> setSuspended(String jobId, boolean isSuspended) {
-    throw new UnsupportedOperationException();
+    putJob(jobs.get(jobId).toBuilder().setIsSuspended(isSuspended).build());
+    return completedFuture(null);
   }
 
   @Override

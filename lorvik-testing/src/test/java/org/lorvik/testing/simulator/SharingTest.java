@@ -36,8 +36,8 @@ class SharingTest {
       Scenario.JobPlan.createDefault(WORKLOAD, 100).withMinSuperstepMillis(1000);
   private static final Scenario.JobPlan SHORT_JOB =
       Scenario.JobPlan.createDefault(WORKLOAD, 100).withMinSuperstepMillis(200);
-  // The first job is then in its fifth superstep.
-  private static final long LATE_SUBMISSION_TIME = 7 * SECOND;
+  // The first job is then in the middle of a superstep.
+  private static final long LATE_SUBMISSION_TIME = 7500 * MILLISECOND;
 
   /** A job, with its options and submission time. */
   private record Submission(Scenario.JobPlan plan, int priority, int maxWorkers, long time) {
@@ -290,7 +290,9 @@ class SharingTest {
                         .allMatch(job -> job.getCheckpointSuperstep() == job.getSuperstep())
                         .allMatch(job -> job.getSuperstep() < 10)));
 
-    assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2).containsEntry("recovery", 1);
+    assertThat(cluster.eventCounts)
+        .containsEntry("COMPLETED", 2)
+        .containsEntry("completed recovery", 1);
   }
 
   private static void assertCompletionWithoutRedo(Cluster cluster) {
