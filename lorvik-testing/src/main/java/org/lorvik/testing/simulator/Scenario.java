@@ -276,7 +276,7 @@ record Scenario(
                 List.of(Fault.HOLD_JOBS, Fault.CHANGE_LEADER))
             .flatMap(List::stream)
             .toList(),
-        2 * maxFaultCount,
+        maxFaultCount + 4,
         faultProbability,
         frameAnomalyProbability,
         domainCount,

@@ -1,13 +1,17 @@
 package org.lorvik.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
 import static org.lorvik.testing.simulator.EventQueue.SECOND;
 import static org.lorvik.testing.simulator.PausedJobTest.getLeader;
 import static org.lorvik.testing.simulator.PausedJobTest.getStatus;
 
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -116,6 +120,45 @@ class SharingTest {
                 hasState(1, JobState.COMPLETED), each -> each.jobs.get(0).requestResumption()));
 
     assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2).containsEntry("recovery", 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void jobWhoseOutputIsAbsentUnloadsAfterCheckpoint(int checkpointInterval) {
+    String output = "mem:/output-0";
+    Cluster cluster =
+        runJobs(
+            List.of(
+                new Submission(Scenario.JobPlan.createDefault(WORKLOAD, checkpointInterval), 0),
+                new Submission(LONG_JOB, 0)),
+            new Step(
+                hasSuperstep(0, 1),
+                each -> {
+                  var files = each.storage.mountPointFiles;
+                  assertThatCode(() -> files.writeFile(output + "/NOT_MOUNTED", new byte[0]))
+                      .doesNotThrowAnyException();
+                  each.storage.isUnmounted =
+                      (host, location) -> host == 0 && location.startsWith(output);
+                  IOException error = new NoSuchFileException(output);
+                  each.storage.errorInjector =
+                      location -> Optional.of(error).filter(_ -> location.startsWith(output));
+                }),
+            new Step(
+                each -> each.queue.getTime() > 12 * SECOND,
+                each -> {
+                  assertThat(getStatus(each, 0).getErrorCode())
+                      .isEqualTo(ErrorCode.OUTPUT_UNAVAILABLE);
+                  each.jobs.get(0).requestSuspension();
+                }),
+            new Step(
+                each -> getStatus(each, 0).getReason().equals("suspended by a client"),
+                each -> {
+                  each.storage.isUnmounted = (_, _) -> false;
+                  each.storage.errorInjector = _ -> Optional.empty();
+                  each.jobs.get(0).requestResumption();
+                }));
+
+    assertCompletionWithoutRedo(cluster);
   }
 
   @Test
@@ -293,6 +336,34 @@ class SharingTest {
     assertThat(cluster.eventCounts)
         .containsEntry("COMPLETED", 2)
         .containsEntry("completed recovery", 1);
+  }
+
+  @Test
+  void workersReturnToTheInterruptedJobAfterTwoOthersHaveSaved() {
+    runJobs(
+        List.of(
+            new Submission(SHORT_JOB.withMinWorkers(4), 0),
+            new Submission(SHORT_JOB.withMinWorkers(3), 0),
+            new Submission(LONG_JOB, 0)),
+        new Step(hasSuperstep(0, 3), each -> each.workers.get(0).killProcess()),
+        new Step(hasSuperstep(1, 3), each -> each.workers.get(1).killProcess()),
+        new Step(hasSuperstep(2, 1), Cluster::addWorker),
+        new Step(_ -> true, Cluster::addWorker),
+        new Step(
+            each -> getStatus(each, 0).getErrorCode() == ErrorCode.WAITING_FOR_JOB,
+            each -> each.jobs.get(0).requestSuspension()),
+        new Step(
+            each -> getStatus(each, 2).getState() == JobState.PAUSED,
+            each -> {
+              var _ = getLeader(each).holdJobs();
+            }),
+        new Step(
+            hasState(2, JobState.COMPLETED),
+            each -> {
+              assertThat(getStatus(each, 1).getCheckpointSuperstep()).isPositive();
+              assertThat(getStatus(each, 1).getSuperstep()).isLessThan(8);
+              each.jobs.get(0).requestResumption();
+            }));
   }
 
   private static void assertCompletionWithoutRedo(Cluster cluster) {

@@ -102,9 +102,9 @@ final class EpochDriver {
     advanceEpochs(/* isPaused= */ false);
   }
 
-  /** Moves the partitions of a paused job from its draining workers, if it has any. */
-  void advanceDrain(BooleanSupplier isGraphPinned) {
-    if (!findDrainableOwners().isEmpty() && isGraphPinned.getAsBoolean()) {
+  /** Moves the partitions of a paused job from any draining workers, or takes its checkpoint. */
+  void advanceDrain(boolean needsCheckpoint, BooleanSupplier isGraphPinned) {
+    if ((needsCheckpoint || !findDrainableOwners().isEmpty()) && isGraphPinned.getAsBoolean()) {
       // A move starts only at a barrier, to which a new epoch returns.
       if (findBarrier().filter(EpochBarrier::isWritingOutput).isPresent() && canEndEpoch()) {
         machine.enterState(new Planning());

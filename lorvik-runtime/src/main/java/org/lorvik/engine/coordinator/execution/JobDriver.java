@@ -65,6 +65,8 @@ public final class JobDriver {
   private long lastUnblockedMillis;
   private long nextClaimCheckMillis = Long.MIN_VALUE;
   private long drainDeadlineMillis;
+  // Applies only while the job lacks its output, so that its state shows no other pause.
+  private long checkpointDeadlineMillis;
   // Why the job waits while it is inactive, or why it must yield while it is active.
   private Optional<JobError> waitError = Optional.empty();
   private long lastUnpausedMillis;
@@ -89,6 +91,7 @@ public final class JobDriver {
     this.memory = failures.getMemory();
     this.lastUnblockedMillis = context.getNowMillis();
     this.lastUnpausedMillis = lastUnblockedMillis;
+    this.checkpointDeadlineMillis = lastUnblockedMillis + Timeouts.DRAIN_TIMEOUT_MILLIS;
     this.progress = new ProgressMonitor(context, membership, messages);
 
     this.claimer = new OutputClaimer(job, context, failures);
@@ -178,8 +181,11 @@ public final class JobDriver {
     }
   }
 
-  /** Starts the timeout of each drain for which the job has just got the workers. */
-  public void trackDrains() {
+  /** Starts the timeout of each drain or checkpoint for which the job has just got the workers. */
+  public void startTimeouts() {
+    if (!isActive() || !isCheckpointRequested()) {
+      checkpointDeadlineMillis = context.getNowMillis() + Timeouts.DRAIN_TIMEOUT_MILLIS;
+    }
     if (isActive() && attemptedDrains.addAll(findDrainableOwners())) {
       drainDeadlineMillis = context.getNowMillis() + Timeouts.DRAIN_TIMEOUT_MILLIS;
     }
@@ -264,7 +270,9 @@ public final class JobDriver {
     EpochDriver current = epochs;
     if (current != null && isActive() && !job.getShards().isEmpty()) {
       current.getRequests().setUnloadRequested(waitError.isPresent());
-      job.runWithoutStateChange(() -> current.advanceDrain(pinner::advancePinning));
+      boolean needsCheckpoint = needsWorkersForCheckpoint();
+      job.runWithoutStateChange(
+          () -> current.advanceDrain(needsCheckpoint, pinner::advancePinning));
     }
   }
 
@@ -272,11 +280,16 @@ public final class JobDriver {
   public boolean isBlocked() {
     return job.isOutcomeProposed()
         ? finisher.isPublicationPaused()
-        : findMissingResource().isPresent()
-            || memory.lacksMemory()
-            || !describeHeapShortage().isEmpty()
-            || (stages != null && stages.isBlockedByExits())
-            || (epochs != null && epochs.isBlocked());
+        : findMissingResource().isPresent() || lacksCapacity();
+  }
+
+  /** Returns whether the job cannot even take a checkpoint, which needs no output. */
+  private boolean lacksCapacity() {
+    return membership.getLiveCount(job.getReplicated()) < job.getReplicated().getMinWorkerCount()
+        || memory.lacksMemory()
+        || !describeHeapShortage().isEmpty()
+        || (stages != null && stages.isBlockedByExits())
+        || (epochs != null && epochs.isBlocked());
   }
 
   /** Returns when the job last attempted to run, if a worker could not copy its jar then. */
@@ -324,7 +337,8 @@ public final class JobDriver {
   /** Returns whether the active job has been paused for so long that no job should wait for it. */
   private boolean isStalled() {
     return context.getNowMillis() - lastUnpausedMillis >= Timeouts.BACKFILL_DELAY_MILLIS
-        && showsOwnPause();
+        && showsOwnPause()
+        && (findMissingResource().isEmpty() || context.getNowMillis() >= checkpointDeadlineMillis);
   }
 
   private boolean showsOwnPause() {
@@ -344,15 +358,17 @@ public final class JobDriver {
 
   /** Returns whether a suspension or a hold waits for a checkpoint that the job can take. */
   public boolean needsWorkersForCheckpoint() {
-    boolean isRequested =
-        job.getReplicated().isSuspended()
-            ? canTakeCheckpoint()
-            : epochs != null && epochs.getRequests().hasHoldLease() && canSaveSupersteps();
-    return isRequested && (isActive() ? !isStalled() : hasYieldBackoffEnded());
+    return isCheckpointRequested() && (isActive() ? !isStalled() : hasYieldBackoffEnded());
+  }
+
+  private boolean isCheckpointRequested() {
+    return job.getReplicated().isSuspended()
+        ? canTakeCheckpoint()
+        : epochs != null && epochs.getRequests().hasHoldLease() && canSaveSupersteps();
   }
 
   private boolean canTakeCheckpoint() {
-    return !job.isOutcomeProposed() && hasResidentShard() && !isBlocked();
+    return !job.isOutcomeProposed() && hasResidentShard() && !lacksCapacity();
   }
 
   private boolean canSaveSupersteps() {
@@ -394,7 +410,7 @@ public final class JobDriver {
   }
 
   public void yieldWorkers() {
-    if (isBlocked() || isStalled()) {
+    if (lacksCapacity() || isStalled()) {
       pausedYieldMillis = context.getNowMillis();
       pausedYieldCount++;
     }

@@ -1,6 +1,7 @@
 package org.lorvik.engine.coordinator.scheduler;
 
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -103,7 +104,7 @@ public final class JobScheduler {
     }
     if (unaffectedJobs == null && isSchedulingDue()) {
       cluster.getStartedJobs().forEach(this::createDriverIfAbsent);
-      driversByNumber.values().forEach(JobDriver::trackDrains);
+      driversByNumber.values().forEach(JobDriver::startTimeouts);
       scheduleJobs();
     }
     for (JobDriver driver : List.copyOf(driversByNumber.values())) {
@@ -222,19 +223,18 @@ public final class JobScheduler {
       @Nullable Grant grant,
       List<QueueEntry> entries) {
     Command.Builder command = Command.newBuilder();
-    for (QueueEntry entry : entries) {
-      boolean isLender =
-          grant != null
-              && grant.entry().isUrgent()
-              && yieldingEntries.contains(entry)
-              && !entry.job().isSuspended();
-      if (isLender || entry.isInterrupted()) {
-        command.addInterruptedJobIds(entry.job().getId());
-      }
+    Set<Long> lentWorkers = new HashSet<>();
+    for (QueueEntry entry : entries.stream().filter(QueueEntry::isInterrupted).toList()) {
+      command.addInterruptedJobIds(entry.job().getId());
+      lentWorkers.addAll(entry.job().getOwners());
     }
     for (QueueEntry entry : yieldingEntries) {
       getDriver(entry).yieldWorkers();
-      workersByJob.remove(entry.job());
+      Set<Long> workers = Objects.requireNonNull(workersByJob.remove(entry.job()));
+      // A job that has only borrowed the workers does not get them back.
+      if (grant != null && grant.entry().isUrgent() && Collections.disjoint(workers, lentWorkers)) {
+        command.addInterruptedJobIds(entry.job().getId());
+      }
     }
     Set<ReplicatedJob> keptJobs = new HashSet<>(workersByJob.keySet());
     if (grant != null) {
