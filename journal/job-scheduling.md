@@ -1,28 +1,46 @@
-# Running other jobs while one is paused
+# Sharing the workers between jobs
 
 ## Problem
 
-The first unfinished job had the workers, even while it waited for more of them or for memory. Jobs that could run stayed queued on an idle cluster.
+At first the earliest unfinished job had the workers, even while it waited for more of them or for memory, so jobs that could run stayed queued on an idle cluster.
+Backfill fixed that. But a job of one second still waited behind one of six hours, and nothing could suspend that one.
 
-## Options
+## How a job gives up its workers
 
 | Option | Verdict |
 |---|---|
-| Drop the paused job's partitions, and resume from its checkpoint | It rolls healthy partitions back, against promises 2 and 5 |
-| Take a checkpoint, then drop them | The lost partitions must be recomputed first, which is what the job cannot do |
-| Write the survivors' state and logs to storage | It frees the memory, but needs a format for half-finished supersteps and for logs. Not built |
-| Leave the partitions and logs on their workers | Chosen. Resuming is an ordinary epoch, as after a leader change. Other jobs get only the remaining memory |
+| Drop its partitions, and resume from its last checkpoint | It rolls healthy partitions back, against promises 2 and 5 |
+| Take a checkpoint at the next barrier, then drop them (*unload*) | Chosen wherever the job can run. It frees all memory, survives a restart, and works without a log |
+| Leave the partitions and logs on their workers | Kept for a job that cannot checkpoint, since its lost partitions must be recomputed first, and for the seconds of another job's drain. Resuming is an ordinary epoch, as after a leader change |
+| Write the survivors' state and logs to storage | It needs a format for half-finished supersteps and for logs. Not built |
 
-The only new replicated state is the id of the active job. Jobs now end out of order, so the messages that end every job up to a number list the exceptions.
+An unloaded job has one shard without an owner, so the status still lists its partitions and their compute counts. The workers learn of it as of a reset, also in their next welcome.
+Its next epoch is a move from storage and no recovery, so the promise checkers needed no exception.
 
-The paused job does not preempt the running one when its workers return: a job without a log would restart from its input, and running import tasks
-would keep their memory. Giving the workers away can therefore cost a whole job's duration, so it happens only after 5 s, in which a worker can restart.
+A job below `--min-workers` takes no checkpoint, even with all its partitions: it would have to commit its running superstep, which promise 4's checker allows only for a drain.
+A job that lacks only its output does take one.
 
-A script may queue `generate`, `import` and `run` and rely on their order. So a job never overtakes one whose output overlaps its locations, or the reverse.
+## Who gets the workers
 
-A suspension can add a checkpoint and a release of the partitions before the same activation. A priority only changes the order of the unfinished jobs.
+The replicated state says only which jobs are active on which workers. One job without a limit is *exclusive*, as before: joiners need no command, and logs of earlier releases apply unchanged.
+`WorkerAllocator` finds one change at a time, from the ranked queue. Four special cases of the old scheduler became ranks: drains, the job that lent its workers to a drain, backfill, and failed jar copies.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Who gets a joiner while several jobs run? | The leader, by rank | "All the rest" for the unlimited job: a limited job with a higher priority could not replace a lost worker |
+| How does a job give up some of its workers? | It unloads, and resumes on the rest | A move off those workers saves the reload, but the urgent job would wait for preloads and a pre-copy, and a stale preload would deactivate its epoch on the worker |
+| How does a job get a worker that another job has used? | With a new epoch | Keeping the epoch: that worker has seen a later one, and drops the frames of the move |
+| May a small job pass one that waits for workers? | No | It would starve a job that needs particular workers, such as its survivors |
+| When does a paused job with a high priority preempt again? | After a join, or a backoff | At once: "lacks memory" ends with any new epoch, so the resumed job's own first epoch would preempt it again |
+
+A script may queue `generate`, `import` and `run` and rely on their order. So a job never passes one whose output overlaps its locations, or the reverse, and lends that one its priority.
+The check reads storage, and used to have no result while it ran again every 10 s. That would have revoked a preemption, and cost a whole superstep, so a result now lasts until its successor.
+
+A paused job lets others run only after 5 s, in which a worker can restart: among equal priorities, giving the workers away can cost a whole job's duration.
 
 ## Simulation
 
-Every fifth seed now queues its jobs behind one that any lost worker pauses. 6,000 seeds had 189 activations. Two rules failed none of 500 seeds when they were removed,
-and have scripted tests: the leader ends the epoch of a job that lost only an idle worker, and a cancelled paused job does not close the running job's epoch.
+Every fifth seed queues its jobs behind one that any lost worker pauses. Every ninth has three or four jobs with priorities, limits, suspensions and holds. 2,400 of those had 2,083 unloads,
+4,073 allocations to several jobs and 5,179 leader changes, and found no defect. Their four failures were the scenario's: limits that no job fits, and 45 resets of peer connections in a row.
+
+The process test `drain_failover_reorders_queue` found the one defect of the first version. A job that had only borrowed the workers for its drain counted as their lender when a third job needed them, and later took them back.
