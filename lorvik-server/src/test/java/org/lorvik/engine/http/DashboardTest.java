@@ -400,6 +400,28 @@ final class DashboardTest {
   }
 
   @Test
+  void showsSuspensionPriorityAndOnlyTheJobsOwnWorkers() throws Exception {
+    coordinators = new FakeCoordinators();
+    String spec = " spec { priority: 3 max_workers: 2 run {} }";
+    putJob("state: RUNNING partitions { worker: 'w0' }" + spec);
+    for (int index = 0; index < 3; index++) {
+      WorkerStatus.Builder worker = WorkerStatus.newBuilder().setAlive(true);
+      worker.setJobId(index == 0 ? "job-1" : "job-2").getInfoBuilder().setId("w" + index);
+      coordinators.workers.add(worker.build());
+    }
+    openDashboard(0, READ_TOKEN);
+    browser.waitForText("figures", "Priority\n3\nWorkers\n1 of at most 2");
+    assertThat(browser.getText("jobs")).contains("job-1, priority 3, at most 2 workers");
+    assertThat(browser.getText("map")).startsWith("1 worker;");
+
+    putJob(
+        "state: PAUSED error_code: SUSPENDED reason: 'suspended' is_suspended: true partitions {}"
+            + spec);
+    browser.waitForText("reason", "lorvik job resume job-1");
+    browser.waitForText("map", "No partitions");
+  }
+
+  @Test
   void drainingWorkerCountsTowardsMinWorkers() throws Exception {
     coordinators = new FakeCoordinators();
     putJob("state: PAUSED reason: 'too few workers' spec { run { min_workers: 4 } }");
