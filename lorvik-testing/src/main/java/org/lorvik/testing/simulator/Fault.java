@@ -29,7 +29,10 @@ enum Fault {
   // Only in the scenarios with scarce memory.
   FAIL_ALLOCATION(0),
   // Only in the scenarios with slow uploads.
-  KILL_WAVE(0);
+  KILL_WAVE(0),
+  // Only in the scenarios of a shared cluster.
+  SUSPEND_JOB(0),
+  HOLD_JOBS(0);
 
   final int maxWeight;
 

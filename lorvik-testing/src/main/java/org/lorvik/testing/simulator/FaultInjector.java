@@ -131,7 +131,7 @@ final class FaultInjector {
             each.leaveCluster(duration, () -> restartWorker(each, duration));
           } else if (leader != null) {
             var _ = leader.coordinator.drainWorker(each.getId());
-            var _ = duration % 2 == 0 && leader.coordinator.holdActiveJob();
+            var _ = duration % 2 == 0 && leader.coordinator.holdJobs();
           }
           queue.scheduleEvent(duration, () -> restartWorker(each, duration));
         }
@@ -185,6 +185,14 @@ final class FaultInjector {
         cluster.storage.damageTemporaryFiles();
       }
       case CANCEL_JOB -> queue.drawElement(cluster.jobs).requestCancellation();
+      case SUSPEND_JOB -> {
+        ObservedJob job = queue.drawElement(cluster.jobs);
+        job.requestSuspension();
+        queue.scheduleEvent(duration, job::requestResumption);
+      }
+      case HOLD_JOBS -> {
+        var _ = leader != null && leader.coordinator.holdJobs();
+      }
       case HOLD_BELOW_MIN_WORKERS -> {
         int minWorkers =
             cluster.scenario.jobs().stream()

@@ -117,7 +117,8 @@ final class MemoryPolicy {
       attemptCount = 0;
       retryCount = 0;
     }
-    boolean hasShortage = memory.describeShortage(workers.getUsableWorkers()).isPresent();
+    boolean hasShortage =
+        memory.describeShortage(workers.getUsableWorkers(job.getReplicated())).isPresent();
     boolean isPermanent = !lacksDiskSpace && !memory.isCapacityReduced();
     if (isPermanent && hasShortage && ++attemptCount < MAX_ATTEMPT_COUNT) {
       memory.clearShortages();
@@ -125,7 +126,7 @@ final class MemoryPolicy {
     }
     boolean isRefused =
         job.getShards().isEmpty()
-            && !workers.getUsableWorkers().isEmpty()
+            && !workers.getUsableWorkers(job.getReplicated()).isEmpty()
             && (isPermanent || memory.exceedsLargestWorker(memory.getWorkingSetBytes()));
     return Optional.of(
         isRefused || (isPermanent && hasShortage)

@@ -12,7 +12,6 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.coordinator.context.Timeouts;
 import org.lorvik.engine.coordinator.health.FailureReport.HostUnreachable;
-import org.lorvik.engine.coordinator.metadata.ReplicatedJob;
 import org.lorvik.engine.proto.HostProbe;
 import org.lorvik.engine.proto.WorkerInfo;
 
@@ -97,8 +96,8 @@ final class HostFailureDetector extends Detector {
     if (areResultsStale()) {
       targets.values().forEach(target -> target.suspicion = null);
     }
-    ReplicatedJob job = cluster.getActiveJob();
-    if (job == null || job.getShards().isEmpty()) {
+    if (cluster.getAllocations().listActiveJobs().stream()
+        .allMatch(job -> job.getShards().isEmpty())) {
       // No barrier waits for a dead host yet, and an import makes healthy hosts slowest to answer.
       targets.values().forEach(target -> target.suspicion = null);
       return;

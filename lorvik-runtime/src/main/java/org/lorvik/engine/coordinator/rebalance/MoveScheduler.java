@@ -278,7 +278,7 @@ public final class MoveScheduler {
   private boolean canContinuePrecopy(PrecopyPhase current, int superstep) {
     if (plannedVersion != membership.getVersion()) {
       Set<Long> usableWorkers =
-          membership.getUsableWorkers().stream()
+          membership.getUsableWorkers(job.getReplicated()).stream()
               .map(WorkerInfo::getIncarnation)
               .collect(Collectors.toSet());
       // The remainder of a split shard may be on a worker that takes no further partitions.
@@ -383,7 +383,7 @@ public final class MoveScheduler {
   private boolean awaitsReplacements() {
     return !isDraining
         && gainFraction < URGENT_GAIN_FRACTION
-        && membership.getUsableWorkers().size() < maxOwnerCount
+        && membership.getUsableWorkers(job.getReplicated()).size() < maxOwnerCount
         && !preparePhase.findJoiners(plannedShards).isEmpty()
         && membership.getMillisSinceLastJoin()
             < REPLACEMENT_WAIT_FACTOR
@@ -468,7 +468,7 @@ public final class MoveScheduler {
     gainFraction =
         plannedShards.isEmpty()
             ? 0
-            : workerSpeeds.getBusyFraction(membership.getLiveWorkers())
+            : workerSpeeds.getBusyFraction(membership.getLiveWorkers(job.getReplicated()))
                 * (1 - plannerFactory.get().predictTimeRatio(plannedShards));
     isDraining = cluster.hasDrainingOwner(job.getShards());
     futureShards = listFutureShards(plannedShards);
@@ -554,7 +554,7 @@ public final class MoveScheduler {
   }
 
   private void retainValidReservations() {
-    List<WorkerInfo> workers = membership.getUsableWorkers();
+    List<WorkerInfo> workers = membership.getUsableWorkers(job.getReplicated());
     reservedShards =
         reservedShards.stream()
             .filter(shard -> workers.stream().anyMatch(worker -> canReserveShard(worker, shard)))

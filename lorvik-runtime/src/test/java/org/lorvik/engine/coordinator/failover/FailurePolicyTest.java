@@ -59,7 +59,7 @@ final class FailurePolicyTest {
   private final LinkFaultPolicy links = new LinkFaultPolicy(cluster, workers);
   private final ResourceFaultPolicy resources = new ResourceFaultPolicy(cluster, history);
   private final ActiveJob job =
-      new ActiveJob(context, Objects.requireNonNull(cluster.getActiveJob()));
+      new ActiveJob(context, Objects.requireNonNull(cluster.getAllocations().findExclusiveJob()));
   private final InputPolicy inputs = new InputPolicy(job, context);
   private final AttributionPolicy attribution =
       new AttributionPolicy(job, context, cluster, workers, inputs);
@@ -155,7 +155,8 @@ final class FailurePolicyTest {
       boolean runsUserCode, int exitCount, boolean expectsFailure) {
     List<ErrorCode> codes = new ArrayList<>();
     var exits =
-        new RepeatedExitPolicy(context, workers, runsUserCode, error -> codes.add(error.code()));
+        new RepeatedExitPolicy(
+            job.getReplicated(), context, workers, runsUserCode, error -> codes.add(error.code()));
     for (int index = 0; index < exitCount; index++) {
       workers.addMember(WORKER);
       workers.evictWorker(WORKER.getIncarnation(), "the process has exited", /* hasExited= */ true);
