@@ -55,3 +55,25 @@ Wrong guess: that the mean of the recent supersteps predicts the later ones. `cd
 32.4 s against 24.6 s without logs. A decline now discounts the gain, and a move is also charged its storage checkpoint. That job was not repeated.
 
 A slow worker still rebuilds its inbox when it gives up partitions, which delays two to four supersteps by 0.5 to 2 s in all. Deriving the new inbox from the old one is untried.
+
+## Lower thresholds for cheaper moves
+
+The guess was that the pre-copy allows the planner to move for smaller differences. This table is a projection: the real `WorkerSpeeds`, `MoveCosts` and `MovePlanner` ran against a model of 16 machines,
+with 150 supersteps of about 0.7 s, 20% noise in each busy time, and 4 s per move. Each cell is the mean of 40 seeds: seconds, and moves per job. Drifting speeds change by 3% per superstep.
+
+| Deviation of the log speeds | No moves | **Present costs** | Checkpoint not charged | Also half of the stall |
+|---|---|---|---|---|
+| 0 | 107.3 | 107.3, 0 | 107.3, 0 | 107.3, 0 |
+| 0.1 | 111.5 | 111.5, 0 | 111.5, 0.03 | 111.6, 0.08 |
+| 0.2 | 122.1 | 119.8, 0.3 | 118.4, 0.9 | 119.1, 1.2 |
+| 0.3 | 137.9 | 122.6, 1.0 | 122.8, 1.2 | 123.1, 1.5 |
+| 0.2, drifting | 122.7 | 123.4, 0.4 | 125.7, 1.1 | 127.8, 1.9 |
+| 0.3, drifting | 139.1 | 133.0, 1.0 | 133.4, 1.7 | 134.5, 2.5 |
+
+**Wrong guess.** Lower thresholds gain at most 1%, and lose more under drift, so they were kept. Noise alone moved nothing, and a deviation of 0.3 moved at about superstep 17, of which eight are the move's preparation.
+Equal machines with that noise already leave the median one about 40% idle, so idle time alone does not show an imbalance that a move could remove.
+
+Two changes were kept, neither timed. The planner now also considers splitting only the shards of the most overloaded workers, so that the others keep their inboxes; with 16 partitions, levelling everyone had left four joiners without any.
+And it prefers a plan that fits in memory to one that is predicted to be as fast with partitions on disk.
+
+An experiment with four of 16 workers that shared their core with one busy loop showed nothing: their threads still got most of the core, and one of six jobs moved.
