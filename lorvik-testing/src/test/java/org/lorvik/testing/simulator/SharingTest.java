@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -185,11 +186,13 @@ class SharingTest {
     assertCompletionWithoutRedo(cluster);
   }
 
-  @Test
-  void importYieldsBetweenTasksAndRepeatsNone() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void importYieldsBetweenTasksAndRepeatsNone(int delaySeconds) {
     List<Integer> taskCounts = new ArrayList<>();
     for (int priority : List.of(0, 1)) {
       AtomicInteger taskCount = new AtomicInteger();
+      AtomicInteger earlierTaskCount = new AtomicInteger();
       runJobs(
           each -> {
             each.splitImportTasks();
@@ -201,7 +204,11 @@ class SharingTest {
           },
           List.of(
               new Submission(SHORT_JOB, 0),
-              new Submission(SHORT_JOB, priority, 0, LATE_SUBMISSION_TIME)),
+              new Submission(SHORT_JOB, priority, 0, LATE_SUBMISSION_TIME + delaySeconds * SECOND)),
+          new Step(_ -> true, _ -> earlierTaskCount.set(taskCount.get())),
+          new Step(
+              hasState(1, JobState.LOADING),
+              _ -> assertThat(taskCount.get() == earlierTaskCount.get()).isEqualTo(priority == 1)),
           new Step(
               hasState(1, JobState.COMPLETED),
               each ->
@@ -227,12 +234,18 @@ class SharingTest {
                   var _ = getLeader(each).submitJob(reader.build());
                 }),
             new Step(
-                hasSuperstep(1, 10),
+                hasSuperstep(1, 3),
                 each -> {
                   assertThat(getStatus(each, 0).getErrorCode()).isEqualTo(ErrorCode.PREEMPTED);
+                  each.jobs.get(1).requestSuspension();
+                }),
+            new Step(
+                hasSuperstep(0, 10),
+                each -> {
                   assertThat(getStatus(each, 2).getState()).isEqualTo(JobState.QUEUED);
                   assertThat(getStatus(each, 2).getReason()).startsWith("waiting for job-2");
                   var _ = getLeader(each).cancelJob(getStatus(each, 2).getId());
+                  each.jobs.get(1).requestResumption();
                 }));
 
     assertCompletionWithoutRedo(cluster);
@@ -339,31 +352,28 @@ class SharingTest {
   }
 
   @Test
-  void workersReturnToTheInterruptedJobAfterTwoOthersHaveSaved() {
+  void workersReturnToTheInterruptedJobAfterDrainsOfTwoOthers() {
     runJobs(
         List.of(
-            new Submission(SHORT_JOB.withMinWorkers(4), 0),
+            new Submission(LONG_JOB.withMinWorkers(4), 0),
             new Submission(SHORT_JOB.withMinWorkers(3), 0),
-            new Submission(LONG_JOB, 0)),
+            new Submission(SHORT_JOB.withMinWorkers(2), 0),
+            new Submission(SHORT_JOB, 0)),
         new Step(hasSuperstep(0, 3), each -> each.workers.get(0).killProcess()),
         new Step(hasSuperstep(1, 3), each -> each.workers.get(1).killProcess()),
-        new Step(hasSuperstep(2, 1), Cluster::addWorker),
-        new Step(_ -> true, Cluster::addWorker),
+        new Step(hasSuperstep(2, 3), each -> each.workers.get(2).killProcess()),
+        new Step(hasSuperstep(3, 1), each -> IntStream.range(0, 4).forEach(_ -> each.addWorker())),
         new Step(
-            each -> getStatus(each, 0).getErrorCode() == ErrorCode.WAITING_FOR_JOB,
-            each -> each.jobs.get(0).requestSuspension()),
-        new Step(
-            each -> getStatus(each, 2).getState() == JobState.PAUSED,
+            hasSuperstep(0, 6),
             each -> {
-              var _ = getLeader(each).holdJobs();
+              var _ = getLeader(each).drainWorker(each.workers.get(3).getId());
             }),
+        new Step(each -> getStatus(each, 0).getReason().startsWith("waiting for job-3"), _ -> {}),
         new Step(
-            hasState(2, JobState.COMPLETED),
-            each -> {
-              assertThat(getStatus(each, 1).getCheckpointSuperstep()).isPositive();
-              assertThat(getStatus(each, 1).getSuperstep()).isLessThan(8);
-              each.jobs.get(0).requestResumption();
-            }));
+            hasState(0, JobState.COMPLETED),
+            each ->
+                assertThat(getLeader(each).listJobs().subList(1, 3))
+                    .allMatch(job -> job.getSuperstep() < 10)));
   }
 
   private static void assertCompletionWithoutRedo(Cluster cluster) {
