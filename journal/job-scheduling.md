@@ -43,4 +43,6 @@ A paused job lets others run only after 5 s, in which a worker can restart: amon
 Every fifth seed queues its jobs behind one that any lost worker pauses. Every ninth has three or four jobs with priorities, limits, suspensions and holds. 2,400 of those had 2,083 unloads,
 4,073 allocations to several jobs and 5,179 leader changes, and found no defect. Their four failures were the scenario's: limits that no job fits, and 45 resets of peer connections in a row.
 
-The process test `drain_failover_reorders_queue` found the one defect of the first version. A job that had only borrowed the workers for its drain counted as their lender when a third job needed them, and later took them back.
+A model tester found that a job which became exclusive without getting a worker kept its epoch, and so could never use an evicted worker of another job that rejoined later. The simulator missed it, since a failed move only costs time.
+
+The process test `drain_failover_reorders_queue` found another defect. A job that had only borrowed the workers for its drain counted as their lender when a third job needed them, and later took them back.

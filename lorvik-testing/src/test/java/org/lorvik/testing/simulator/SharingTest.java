@@ -294,6 +294,31 @@ class SharingTest {
     assertThat(getOwners(cluster, 1)).hasSize(4);
   }
 
+  /** That worker has seen a later epoch, and rejoins when the first job has all the others. */
+  @Test
+  void unlimitedJobGetsEvictedWorkerOfEndedJob() {
+    Scenario.JobPlan movingJob =
+        Scenario.JobPlan.createDefault(WORKLOAD, 2).withMinSuperstepMillis(2000);
+    List<WorkerNode> owners = new ArrayList<>();
+    Cluster cluster =
+        runJobs(
+            List.of(new Submission(LONG_JOB, 2), new Submission(movingJob, 0)),
+            new Step(
+                hasSuperstep(1, 0),
+                each -> {
+                  each.workers.stream()
+                      .filter(worker -> getOwners(each, 0).contains(worker.getId()))
+                      .forEach(owners::add);
+                  owners.getFirst().killProcess();
+                }),
+            new Step(
+                each -> each.getEventCount("completed recovery") == 1,
+                _ -> owners.getLast().process.pauseProcess(10 * SECOND)),
+            new Step(hasState(0, JobState.PAUSED), each -> each.jobs.get(0).requestCancellation()));
+
+    assertThat(getOwners(cluster, 1)).hasSize(3);
+  }
+
   @Test
   void lossInOneJobDoesNotDisturbAnotherAndGetsFreeWorker() {
     AtomicLong epoch = new AtomicLong();

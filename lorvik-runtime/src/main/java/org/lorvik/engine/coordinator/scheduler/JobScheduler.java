@@ -241,19 +241,23 @@ public final class JobScheduler {
       keptJobs.remove(grant.entry().job());
       workersByJob.put(grant.entry().job(), grant.incarnations());
     }
-    findExclusiveJob(workersByJob)
-        .ifPresentOrElse(
-            job -> command.setJobId(job.getId()).setActivateJob(true),
-            () -> command.setAllocateWorkers(convertAllocations(workersByJob)));
+    Optional<ReplicatedJob> exclusiveJob = findExclusiveJob(workersByJob);
+    exclusiveJob.ifPresentOrElse(
+        job -> command.setJobId(job.getId()).setActivateJob(true),
+        () -> command.setAllocateWorkers(convertAllocations(workersByJob)));
+    // A job that becomes exclusive also gets the evicted workers of other jobs, when they rejoin.
+    Optional<JobDriver> growingDriver =
+        exclusiveJob
+            .or(() -> Optional.ofNullable(grant).map(each -> each.entry().job()))
+            .filter(cluster.getAllocations()::isActive)
+            .map(this::findDriver);
     unaffectedJobs = keptJobs;
     context.proposeCommand(
         command,
         () -> {
           unaffectedJobs = null;
           scheduledVersion = -1;
-          if (grant != null && grant.entry().isActive() && !grant.entry().job().hasEnded()) {
-            getDriver(grant.entry()).handleNewWorkers();
-          }
+          growingDriver.ifPresent(JobDriver::handleNewWorkers);
         });
   }
 
