@@ -34,6 +34,10 @@ final class Simulation {
       scenario = scenario.withProgram(Workload.Program.VECTOR);
     }
     boolean needsDisk = seed % 16 == 15;
+    boolean isShared = seed % 9 == 5;
+    if (isShared) {
+      scenario = scenario.addSharingJobs(queue);
+    }
     if (seed % 8 == 7) {
       scenario = scenario.limitMemory(needsDisk ? 8 : 2);
     } else if (seed % 4 == 2) {
@@ -42,6 +46,10 @@ final class Simulation {
     if (seed % 13 == 12) {
       scenario =
           scenario.withDomains(/* count= */ 2 + (int) (seed / 13 % 2), /* newWorkerCount= */ 9);
+    }
+    boolean hasWaves = seed % 19 == 18;
+    if (hasWaves) {
+      scenario = scenario.prepareForWaves();
     }
     if (seed % 5 == 4) {
       scenario = scenario.queueBehindPausingJob();
@@ -53,8 +61,16 @@ final class Simulation {
         cluster -> {
           cluster.peerCheckpointInterval = peerInterval;
           cluster.setSpillCapacity(needsDisk ? Long.MAX_VALUE : 0);
+          if (isShared) {
+            cluster.drawSharingOptions();
+          }
           if (seed % 16 == 11) {
             cluster.useSpillReserves();
+          }
+          if (hasWaves) {
+            cluster.peerCheckpointInterval = 2;
+            cluster.slowUploads(queue.drawDuration(EventQueue.SECOND / 4, 4 * EventQueue.SECOND));
+            cluster.faults.startWaves();
           }
           if (seed % 97 == 96) {
             cluster.slowSupersteps();

@@ -6,6 +6,7 @@ import static org.lorvik.testing.simulator.EventQueue.SECOND;
 import static org.lorvik.testing.simulator.FaultScripts.killWorkers;
 import static org.lorvik.testing.simulator.FaultScripts.runAfterEvent;
 
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +22,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.Routing;
+import org.lorvik.engine.protocol.Scheduler.ExecutorKind;
 
 /** Recoveries and moves whose checkpoints are still being uploaded when further faults happen. */
 class SlowUploadTest {
   private static final int SEED_COUNT = 66;
+  private static final int AUTOMATIC_INTERVAL_SEED = 18;
   private static final int WORKER_COUNT = 8;
   private static final int SUPERSTEP_MILLIS = 300;
   private static final Workload PAGERANK =
@@ -120,6 +123,73 @@ class SlowUploadTest {
     assertThat(runJob(0, PAGERANK, 3, SECOND, faults))
         .containsKey("move after supersteps")
         .doesNotContainKey("failed precopy");
+  }
+
+  /** The fifth barrier waits, since four rounds are not logged then. */
+  @ParameterizedTest
+  @CsvSource({"2, 3", "8, 5"})
+  void superstepsContinueWhileAJoinerLogsSlowly(int blockedSuperstepCount, int expectedCount) {
+    List<Integer> supersteps = new ArrayList<>();
+    long duration = MILLISECOND * (blockedSuperstepCount * SUPERSTEP_MILLIS + 250);
+    Consumer<Cluster> faults =
+        cluster -> {
+          addWorkers(cluster, 3);
+          runAfterEvent(
+              cluster,
+              "precopy",
+              () -> {
+                cluster
+                    .workers
+                    .getLast()
+                    .process
+                    .blockExecutor(ExecutorKind.COMPUTE, duration, List::of);
+                supersteps.add(getSuperstep(cluster));
+                cluster.queue.scheduleEvent(duration, () -> supersteps.add(getSuperstep(cluster)));
+              });
+        };
+    assertThat(runJob(AUTOMATIC_INTERVAL_SEED, PAGERANK, 3, SECOND / 10, faults))
+        .containsKey("move after supersteps")
+        .doesNotContainKey("failed precopy");
+    assertThat(supersteps.getLast() - supersteps.getFirst()).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void replacementsThatJoinSuperstepsApartShareOneMove() {
+    Consumer<Cluster> faults =
+        cluster -> {
+          killWorkers(cluster, 2);
+          cluster.queue.scheduleEvent(SECOND / 2, cluster::addWorker);
+          cluster.queue.scheduleEvent(2 * SECOND, cluster::addWorker);
+        };
+    assertThat(runJob(0, PAGERANK, WORKER_COUNT, /* fileDuration= */ 0, faults))
+        .containsEntry("move", 1);
+  }
+
+  /** Supersteps of 10 ms cannot afford a checkpoint for the recovery. */
+  @Test
+  void replacementSharesItsCheckpointWithTheRecovery() {
+    Cluster result =
+        Simulation.runScenario(
+            new EventQueue(0, false),
+            Scenario.createWithoutFaults(
+                4,
+                /* maxWorkDuration= */ 100,
+                Scenario.AMPLE_LOG_BYTES,
+                Scenario.JobPlan.createDefault(PAGERANK, CheckpointIntervals.AUTOMATIC)
+                    .withMinSuperstepMillis(10)),
+            cluster -> {
+              cluster.peerCheckpointInterval = 2;
+              cluster.submitsInOrder = true;
+              runAfterEvent(cluster, "peer checkpoint", () -> killWorkers(cluster, 1));
+              runAfterEvent(
+                  cluster,
+                  "completed recovery",
+                  () -> cluster.queue.scheduleEvent(30 * MILLISECOND, cluster::addWorker));
+            });
+    assertThat(result.eventCounts)
+        .containsKeys("recovery from peers", "move", "COMPLETED")
+        .containsEntry("full checkpoint", 1)
+        .doesNotContainKey("differential checkpoint");
   }
 
   @Test
@@ -232,6 +302,14 @@ class SlowUploadTest {
     cluster.queue.scheduleEvent(cluster.queue.drawDuration(100, SECOND), action);
   }
 
+  private static int getSuperstep(Cluster cluster) {
+    return Objects.requireNonNull(cluster.log.findLeader())
+        .coordinator
+        .listJobs()
+        .getFirst()
+        .getSuperstep();
+  }
+
   private static int countLiveWorkers(Cluster cluster) {
     return (int) cluster.workers.stream().filter(worker -> worker.process.isAlive()).count();
   }
@@ -266,12 +344,7 @@ class SlowUploadTest {
             cluster -> {
               cluster.peerCheckpointInterval = 2;
               cluster.submitsInOrder = true;
-              cluster.storage.requestListener =
-                  (methodName, location) -> {
-                    if (methodName.equals("createFile") && location.contains("/checkpoint-")) {
-                      cluster.getComputingWorker().process.extendResultDelay(fileDuration);
-                    }
-                  };
+              cluster.slowUploads(fileDuration);
               runAfterEvent(cluster, "peer checkpoint", () -> faults.accept(cluster));
             });
     assertThat(result.eventCounts).as("seed %d", seed).containsKey("COMPLETED");

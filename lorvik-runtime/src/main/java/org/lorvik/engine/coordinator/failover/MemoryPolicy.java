@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.lorvik.engine.coordinator.context.ActiveJob;
 import org.lorvik.engine.coordinator.context.LeaderContext;
 import org.lorvik.engine.coordinator.failover.Decision.Evict;
@@ -116,7 +117,8 @@ final class MemoryPolicy {
       attemptCount = 0;
       retryCount = 0;
     }
-    boolean hasShortage = memory.describeShortage(workers.getUsableWorkers()).isPresent();
+    boolean hasShortage =
+        memory.describeShortage(workers.getUsableWorkers(job.getReplicated())).isPresent();
     boolean isPermanent = !lacksDiskSpace && !memory.isCapacityReduced();
     if (isPermanent && hasShortage && ++attemptCount < MAX_ATTEMPT_COUNT) {
       memory.clearShortages();
@@ -124,12 +126,22 @@ final class MemoryPolicy {
     }
     boolean isRefused =
         job.getShards().isEmpty()
-            && !workers.getUsableWorkers().isEmpty()
+            && !workers.getUsableWorkers(job.getReplicated()).isEmpty()
             && (isPermanent || memory.exceedsLargestWorker(memory.getWorkingSetBytes()));
     return Optional.of(
         isRefused || (isPermanent && hasShortage)
             ? new JobError(ErrorCode.MEMORY_LIMIT_EXCEEDED, reason)
             : blockJob(reason, /* needsRetry= */ lacksDiskSpace || hasShortage));
+  }
+
+  /** Returns the error of a job whose task lacked memory, or none if the task may get more now. */
+  Optional<JobError> classifyRefusedTask(Failure failure, BooleanSupplier raiseTaskMemory) {
+    if (memory.isHeldByOtherJobs()) {
+      return Optional.of(blockJob(failure.getMessage(), /* needsRetry= */ failure.getIsDiskFull()));
+    }
+    return !memory.exceedsLargestWorker(failure.getRefusedBytes()) && raiseTaskMemory.getAsBoolean()
+        ? Optional.empty()
+        : Optional.of(JobError.fromFailure(failure));
   }
 
   /** Returns the error of the pause. {@code needsRetry} is for a cause whose end is no event. */
