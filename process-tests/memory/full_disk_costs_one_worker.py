@@ -3,6 +3,8 @@
 The job has 144 MiB of arrays, and each worker has 32 MiB. --control gives every disk enough space.
 """
 
+import time
+
 from harness import IS_CONTROL, enter_namespaces, run_cases
 from harness.spill import SpillCluster
 
@@ -46,12 +48,46 @@ def space_that_is_freed_after_worker_start_is_used(stack):
 def paused_and_queued_jobs_resume_once_disks_are_freed(stack):
     cluster = start_cluster(stack, full_ids=("w0", "w1", "w2"))
     job_ids = [cluster.submit_arrays(name, ARRAY_MIB) for name in ("first", "second")]
-    violations = [each for job_id in job_ids for each in check_disk_pause(cluster, job_id)]
+    violations = check_disk_pause(cluster, job_ids[0])
     for worker_id in cluster.worker_ids:
         cluster.set_disk_size(worker_id, FREE_SIZE)
     for job_id in job_ids:
-        violations += cluster.check_arrays(job_id, cluster.worker_ids, allows_pause=True)
+        violations += cluster.check_arrays(job_id, allows_pause=True)
     return violations
+
+
+def every_disk_fills_during_superstep_without_rollback(stack):
+    cluster = start_cluster(stack, full_ids=("w0", "w1", "w2"))
+    job_id = cluster.submit_arrays("output", ARRAY_MIB, first_superstep=6)
+    violations = check_disk_pause(cluster, job_id)
+    cluster.kill_processes("c0")
+    cluster.start_coordinators()
+    time.sleep(5)
+    violations += check_disk_pause(cluster, job_id)
+    for worker_id in cluster.worker_ids:
+        cluster.set_disk_size(worker_id, FREE_SIZE)
+    return violations + cluster.check_arrays(job_id, allows_pause=True)
+
+
+def adopters_with_full_disks_keep_their_own_partitions(stack):
+    cluster = start_cluster(stack, full_ids=("w0", "w1"))
+    for worker_id in "w0", "w1":
+        cluster.set_disk_size(worker_id, FREE_SIZE if IS_CONTROL else "36M")
+    job_id = cluster.submit_arrays("output", ARRAY_MIB, min_superstep_ms=300)
+    cluster.require_spill(job_id, 3)
+    cluster.kill_processes("w2")
+    violations = check_disk_pause(cluster, job_id)
+    for worker_id in "w0", "w1":
+        cluster.set_disk_size(worker_id, FREE_SIZE)
+    return violations + cluster.check_arrays(job_id, ["w2"], allows_pause=True)
+
+
+def cancellation_ends_wait_for_disk_space(stack):
+    cluster = start_cluster(stack, full_ids=("w0", "w1", "w2"))
+    large_id = cluster.submit_arrays("large", ARRAY_MIB)
+    violations = check_disk_pause(cluster, large_id)
+    cluster.run_command("job", "cancel", large_id)
+    return violations + cluster.check_arrays(cluster.submit_arrays("small", array_mib=1))
 
 
 def redo_resumes_once_only_disk_is_freed(stack):
@@ -91,6 +127,9 @@ run_cases(
     leader_change_during_first_spill_fails_no_job,
     space_that_is_freed_after_worker_start_is_used,
     paused_and_queued_jobs_resume_once_disks_are_freed,
+    every_disk_fills_during_superstep_without_rollback,
+    adopters_with_full_disks_keep_their_own_partitions,
+    cancellation_ends_wait_for_disk_space,
     redo_resumes_once_only_disk_is_freed,
     drain_waits_until_disk_is_freed,
     write_error_despite_free_space_pauses_until_worker_joins,

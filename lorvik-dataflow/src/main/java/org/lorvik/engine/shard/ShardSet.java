@@ -70,6 +70,11 @@ public final class ShardSet implements AutoCloseable {
         ownShards.stream().map(ShardAssignment::getId).collect(Collectors.toSet())::contains;
   }
 
+  /** Returns whether a failure now would lose the state of an announced shard. Thread-safe. */
+  public boolean isChangingAnnouncedShard() {
+    return supersteps.getChangingShardIds().stream().anyMatch(isAnnounced::test);
+  }
+
   /** Makes new shards start from {@code states}, or with null from the storage checkpoint. */
   public void setPeerStates(@Nullable StateSource states) {
     peerStates = states;
@@ -148,12 +153,18 @@ public final class ShardSet implements AutoCloseable {
 
   /** Frees the shards that a failure has left unusable. A configuration with one reports that. */
   public void dropUnusableShards() {
+    dropSelectedShards(id -> !supersteps.isUsable(id));
+  }
+
+  /** Frees the shards whose ids {@code isSelected} accepts. A configuration loads them again. */
+  public void dropSelectedShards(IntPredicate isSelected) {
     for (int id : List.copyOf(shards.keySet())) {
-      if (!supersteps.isUsable(id)) {
+      if (isSelected.test(id)) {
         getShard(id).close();
         shards.remove(id);
       }
     }
+    loadedShardIds = Set.copyOf(shards.keySet());
   }
 
   /** Completes a background load whose steps have ended, unless its shard exists already. */

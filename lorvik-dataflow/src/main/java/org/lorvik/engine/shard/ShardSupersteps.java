@@ -44,6 +44,7 @@ public final class ShardSupersteps {
   private @Nullable RuntimeException permanentFailure;
   // Null if the failure has affected the worker as a whole.
   private @Nullable Set<Integer> unusableShardIds;
+  private volatile Set<Integer> changingShardIds = Set.of();
 
   /** {@code shards} is a view of the loaded shards by id. */
   ShardSupersteps(Map<Integer, Shard> shards) {
@@ -202,6 +203,11 @@ public final class ShardSupersteps {
     return Optional.of(snapshot);
   }
 
+  /** Returns the shards that a failure of the running operation would lose. Thread-safe. */
+  Set<Integer> getChangingShardIds() {
+    return changingShardIds;
+  }
+
   boolean isUsable(int shardId) {
     return permanentFailure == null
         || (unusableShardIds != null && !unusableShardIds.contains(shardId));
@@ -238,6 +244,7 @@ public final class ShardSupersteps {
 
   private <T> T runIrreversible(Set<Integer> shardIds, Supplier<T> operation) {
     checkUsable();
+    changingShardIds = Set.copyOf(shardIds);
     try {
       return operation.get();
     } catch (RuntimeException | Error throwable) {
@@ -252,9 +259,10 @@ public final class ShardSupersteps {
               : Failure.Kind.WORKER_FAULT;
       permanentFailure =
           Failures.reclassifyFailure(failure, keepsKind ? failure.getKind() : faultKind);
-      unusableShardIds =
-          failure.getKind() == Failure.Kind.MEMORY_LIMIT ? Set.copyOf(shardIds) : null;
+      unusableShardIds = failure.getKind() == Failure.Kind.MEMORY_LIMIT ? changingShardIds : null;
       throw permanentFailure;
+    } finally {
+      changingShardIds = Set.of();
     }
   }
 }

@@ -17,8 +17,8 @@ import org.lorvik.engine.memory.MemoryArbiter.Shortage;
  *
  * <p>An allocation or pin that finds no free memory evicts on its own thread, or waits for other
  * {@link WorkingSet}s. It throws {@link MemoryLimitException} if the pinned buffers alone exceed
- * the limit or the disk is full, and {@link DamagedBufferException} if a copy is damaged. The lock
- * is never held during I/O.
+ * the limit or its {@link DiskRetryPolicy} does not wait for a full disk, and {@link
+ * DamagedBufferException} if a copy is damaged. The lock is never held during I/O.
  */
 public final class BufferManager {
   /**
@@ -103,6 +103,11 @@ public final class BufferManager {
    */
   public void setReserveListener(Consumer<MemoryLimitException> listener) {
     arbiter.reserveListener = listener;
+  }
+
+  /** Sets the policy of later requests for which the disk has no space, even in its reserve. */
+  public void setDiskRetryPolicy(DiskRetryPolicy policy) {
+    arbiter.diskRetryPolicy = policy;
   }
 
   /** Returns whether some buffer is only on disk. It takes no lock. */

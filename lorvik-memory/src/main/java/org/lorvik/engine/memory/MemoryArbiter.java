@@ -42,6 +42,7 @@ final class MemoryArbiter {
   private final WorkingSetQueue workingSets;
   private volatile long limitBytes;
   volatile Consumer<MemoryLimitException> reserveListener = _ -> {};
+  volatile DiskRetryPolicy diskRetryPolicy = DiskRetryPolicy.NEVER;
 
   MemoryArbiter(
       BufferManager manager,
@@ -77,6 +78,8 @@ final class MemoryArbiter {
   /** Returns false, and reserves nothing, once {@code isNeeded} is false. */
   private boolean reserveWhileNeeded(long size, Shortage shortage, BooleanSupplier isNeeded) {
     MemoryLimitException diskRefusal = null;
+    DiskRetryPolicy retryPolicy = diskRetryPolicy;
+    int attemptCount = 0;
     while (isNeeded.getAsBoolean()) {
       IOException writeFailure =
           evictBlocks(size, shortage, /* mayUseReserve= */ diskRefusal != null);
@@ -94,14 +97,16 @@ final class MemoryArbiter {
                     environment.disk(),
                     store.getStatistics().diskBytes(),
                     writeFailure.getMessage());
-        boolean mayUseReserve =
-            diskRefusal == null && shortage != Shortage.REFUSE && !OptionalAllocations.isActive();
+        boolean hasUsedReserve = diskRefusal != null;
         diskRefusal =
             writeFailure instanceof EvictionDisk.BudgetExceededException
                 ? new MemoryLimitException(message)
                 : new DiskFullException(message);
-        if (!mayUseReserve) {
+        if (shortage == Shortage.REFUSE || OptionalAllocations.isActive()) {
           throw diskRefusal;
+        } else if (hasUsedReserve) {
+          awaitDiskSpace(retryPolicy, diskRefusal, ++attemptCount);
+          diskRefusal = null;
         }
       } else if (shortage == Shortage.EXCEED) {
         break;
@@ -119,6 +124,16 @@ final class MemoryArbiter {
     boolean isReserved = isNeeded.getAsBoolean();
     store.addResidentBytes(isReserved ? size : 0);
     return isReserved;
+  }
+
+  /** Throws {@code refusal}, unless free disk space would end it and {@code policy} has waited. */
+  private void awaitDiskSpace(
+      DiskRetryPolicy policy, MemoryLimitException refusal, int attemptCount) {
+    try (var _ = lock.releaseLock()) {
+      if (!(refusal instanceof DiskFullException full && policy.awaitRetry(full, attemptCount))) {
+        throw refusal;
+      }
+    }
   }
 
   MemoryLimitException createRefusal(long size, long availableBytes) {

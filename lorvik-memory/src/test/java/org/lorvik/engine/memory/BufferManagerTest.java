@@ -193,6 +193,28 @@ class BufferManagerTest {
   }
 
   @Test
+  void retriesRequestUntilFullDiskHasSpaceOrPolicyRefuses() {
+    disk.isFull = true;
+    try (NativeBuffer buffer = manager.allocateBuffer(LIMIT_BYTES / 2)) {
+      fillBuffer(buffer, 7);
+      buffer.unpin();
+      manager.setDiskRetryPolicy((_, attemptCount) -> attemptCount < 3);
+      assertThatThrownBy(() -> manager.allocateBuffer(LIMIT_BYTES))
+          .isInstanceOf(DiskFullException.class);
+
+      manager.setDiskRetryPolicy(
+          (_, attemptCount) -> {
+            disk.isFull = attemptCount < 3;
+            return true;
+          });
+      manager.allocateBuffer(LIMIT_BYTES).close();
+
+      buffer.pin();
+      checkContent(buffer, 7);
+    }
+  }
+
+  @Test
   void refusesRequestInsteadOfWaitingForAbandonedWorkingSet() {
     Phaser barrier = new Phaser(2);
     try (ExecutorService blockedThread = Executors.newSingleThreadExecutor()) {

@@ -78,6 +78,13 @@ final class ShardPreloader {
     startNextPreload();
   }
 
+  /** Makes the unfinished preloads report {@code failure} at their end, which abandons the move. */
+  void rejectPreloads(Failure failure) {
+    preloads.values().stream()
+        .filter(each -> !each.hasEnded)
+        .forEach(each -> each.failure = failure);
+  }
+
   /** Cancels and frees the preloads of all other shards. */
   void retainPreloads(List<FutureShard> shards) {
     for (Preload preload : preloads.values()) {

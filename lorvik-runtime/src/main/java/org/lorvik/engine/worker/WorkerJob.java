@@ -5,11 +5,14 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.PeerBlockStore;
+import org.lorvik.engine.job.DiskFullException;
 import org.lorvik.engine.job.Failures;
+import org.lorvik.engine.memory.DiskRetryPolicy;
 import org.lorvik.engine.memory.NativeAllocator;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.CoordinatorMessage;
@@ -26,6 +29,7 @@ import org.lorvik.engine.shard.StandbyCopies;
 final class WorkerJob {
   // Peer copies and standby copies may each take this share of the log budget from the log.
   private static final int COPY_BUDGET_DIVISOR = 4;
+  private static final long DISK_RETRY_DELAY_MILLIS = 500;
 
   private final JobChannel channel;
   private final WorkerResources resources;
@@ -49,6 +53,8 @@ final class WorkerJob {
   private final NavigableMap<Integer, SuperstepRecord> uncommittedRecords = new TreeMap<>();
   private volatile List<ShardAssignment> announcedShards = List.of();
   private @Nullable WorkerEpoch epoch;
+  // The number of the epoch, or -1 once it is closed.
+  private volatile long openEpoch = -1;
   private long firstEpoch = Long.MAX_VALUE;
   private double lastBusyMillis;
 
@@ -157,6 +163,10 @@ final class WorkerJob {
         dropShards();
       }
       move.cancelPrecopyBefore(message.getEpoch());
+    } else if (message.hasDropShards()) {
+      if (epoch != null && message.getEpoch() == epoch.getNumber()) {
+        dropAbandonedShards(Set.copyOf(message.getDropShards().getShardIdsList()));
+      }
     } else if (message.hasPrepareMove()) {
       move.startSubscriptions(message.getEpoch(), message.getPrepareMove());
     } else if (message.hasCopyStates()) {
@@ -195,7 +205,9 @@ final class WorkerJob {
   }
 
   void reportReserveUse(Throwable shortage) {
-    if (epoch != null) {
+    if (isIdle()) {
+      preloader.rejectPreloads(Failures.classifyFailure(shortage));
+    } else if (epoch != null) {
       epoch.reportReserveUse(shortage);
     }
   }
@@ -212,6 +224,7 @@ final class WorkerJob {
 
   /** Ends the epoch for another job's sake. The shards and the log stay for the next epoch. */
   void deactivateJob() {
+    resetDiskRetryPolicy();
     channel.setActive(false);
     loader.cancelSpeculativeLoads();
     move.cancelRounds();
@@ -224,6 +237,7 @@ final class WorkerJob {
 
   /** Frees the job's memory and files, and calls back once none of its work is left. */
   void closeJob(Runnable onStopped) {
+    resetDiskRetryPolicy();
     channel.closeChannel(
         () ->
             channel
@@ -302,6 +316,11 @@ final class WorkerJob {
     WorkerEpoch newEpoch =
         new WorkerEpoch(createJobScope(), message.getEpoch(), message.getConfigure());
     epoch = newEpoch;
+    long number = message.getEpoch();
+    openEpoch = number;
+    resources
+        .bufferManager()
+        .setDiskRetryPolicy((refusal, count) -> awaitDiskRetry(number, refusal, count));
 
     standbyCopier.setConfiguration(message.getConfigure());
     List<ShardAssignment> oldShards = announcedShards;
@@ -368,6 +387,14 @@ final class WorkerJob {
     }
   }
 
+  /** Ends the epoch of a job that must pause, and frees the shards that no later epoch keeps. */
+  private void dropAbandonedShards(Set<Integer> shardIds) {
+    closeEpoch();
+    announceShards(
+        announcedShards.stream().filter(shard -> !shardIds.contains(shard.getId())).toList());
+    executor.runCleanup(() -> shards.dropSelectedShards(shardIds::contains));
+  }
+
   /** Only owners serve peer copies, are designated adopters, and reuse log files. */
   private void releaseFiles() {
     runOnLogExecutor(() -> peerBlocks.removeCheckpoints(_ -> true));
@@ -379,6 +406,28 @@ final class WorkerJob {
         JobChannel::rethrowFailure);
   }
 
+  /**
+   * Runs on a thread whose request for memory, from epoch {@code number}, waits for a full disk.
+   * Only a change of a shard's state waits beyond that epoch, since a failure would lose the shard.
+   */
+  private boolean awaitDiskRetry(long number, DiskFullException refusal, int attemptCount) {
+    if (channel.isClosed() || (openEpoch != number && !shards.isChangingAnnouncedShard())) {
+      return false;
+    }
+    Failure failure =
+        Failures.classifyFailure(refusal).toBuilder()
+            .setDiskWaitMs((attemptCount - 1) * DISK_RETRY_DELAY_MILLIS)
+            .build();
+    reportBlockedSuperstep(failure);
+    return sleepBeforeRetry(DISK_RETRY_DELAY_MILLIS);
+  }
+
+  private void resetDiskRetryPolicy() {
+    if (channel.isActive()) {
+      resources.bufferManager().setDiskRetryPolicy(DiskRetryPolicy.NEVER);
+    }
+  }
+
   /** Runs on a compute thread, whose superstep waits for storage. */
   private boolean awaitReadRetry(IOException exception, int attemptCount) {
     Failure failure = Failures.classifyFailure(exception);
@@ -386,18 +435,23 @@ final class WorkerJob {
       return false;
     }
     if (failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
-      channel
-          .getScheduler()
-          .scheduleCallback(
-              0,
-              () -> {
-                if (epoch != null) {
-                  epoch.reportBlockedSuperstep(failure);
-                }
-              });
+      reportBlockedSuperstep(failure);
     }
     return sleepBeforeRetry(
         Failures.RETRY_BACKOFF.getJitteredDelay(attemptCount, channel.getIncarnation()));
+  }
+
+  /** Thread-safe. */
+  private void reportBlockedSuperstep(Failure failure) {
+    channel
+        .getScheduler()
+        .scheduleCallback(
+            0,
+            () -> {
+              if (epoch != null) {
+                epoch.reportBlockedSuperstep(failure);
+              }
+            });
   }
 
   /**
@@ -417,6 +471,7 @@ final class WorkerJob {
   }
 
   private void closeEpoch() {
+    openEpoch = -1;
     standbyCopier.pauseCopying();
     if (epoch != null) {
       fence.closeEpoch(epoch.getNumber());

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.coordinator.Coordinator;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.DiskFullException;
+import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.MemoryLimitException;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobStatus;
@@ -213,6 +214,37 @@ class CapacityTest {
     assertThat(result.eventCounts)
         .containsKey("COMPLETED")
         .containsEntry("RESET_WORKER", shortWorkerCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0, 0", "1, 3000, 1", "2, 3000, 0"})
+  void workerThatWaitsForDiskSpaceIsResetOnlyIfOthersCanContinue(
+      int waitingWorkerCount, long waitMillis, int expectedResetCount) {
+    Failure.Builder failure = Failures.classifyFailure(createDiskError()).toBuilder();
+    Cluster result =
+        runScript(
+            createScenario(2, JOB),
+            cluster -> {
+              cluster.countEvent(Fault.FAIL_ALLOCATION.name());
+              cluster.setSpillCapacity(AMPLE_BYTES);
+              for (int step = 0; step < 2; step++) {
+                long reportedMillis = step * waitMillis;
+                runAtSuperstep(
+                    cluster,
+                    4 + step,
+                    () ->
+                        cluster
+                            .workers
+                            .subList(0, waitingWorkerCount)
+                            .forEach(
+                                worker ->
+                                    reportFailure(
+                                        worker, 1, failure.setDiskWaitMs(reportedMillis))));
+              }
+            });
+    assertThat(result.getEventCount("RESET_WORKER")).isEqualTo(expectedResetCount);
+    assertThat(result.eventCounts.containsKey(MEMORY_PAUSE)).isEqualTo(waitingWorkerCount == 2);
+    assertThat(result.eventCounts).containsKey("COMPLETED");
   }
 
   @Test

@@ -48,6 +48,10 @@ public final class Timeouts {
   public static final long STALL_PROBE_INTERVAL_MILLIS = 2000;
   // Machines resume at different times when a storage server returns.
   public static final long STALL_GRACE_MILLIS = 15_000;
+
+  /** How long a worker waits for disk space before its job pauses or continues without it. */
+  public static final long DISK_WAIT_GRACE_MILLIS = 3000;
+
   // Exceeds STALL_GRACE_MILLIS, so that a job does not pause before an eviction.
   public static final long LONG_STALL_MILLIS = 25_000;
   // A connector may list millions of entries in one call.

@@ -34,6 +34,7 @@ import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.placement.AdopterMap;
 import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.DropShards;
 import org.lorvik.engine.proto.ErrorCode;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobState;
@@ -299,6 +300,7 @@ final class EpochDriver {
     } else {
       running
           .findOwnerError()
+          .or(failures::findDiskWaitError)
           .or(current::findPauseError)
           .ifPresentOrElse(failures::handleError, () -> reportProgress(current));
     }
@@ -345,6 +347,7 @@ final class EpochDriver {
       plan = factory.createPlanner().planRecovery(restoresAll);
     }
     if (plan.shards().isEmpty()) {
+      memory.takeAbandonedShardIds().forEach(this::sendDropShards);
       return;
     }
     // A healthy shard is abandoned only at a checkpoint, which makes that a move.
@@ -376,6 +379,16 @@ final class EpochDriver {
       job.proposeState(JobState.RECOVERING, recoveryReason);
     }
     proposeEpoch(start, context.getNowNanos());
+  }
+
+  private void sendDropShards(long incarnation, List<Integer> shardIds) {
+    membership.sendMessage(
+        incarnation,
+        messages
+            .createMessage()
+            .setEpoch(job.getEpoch())
+            .setDropShards(DropShards.newBuilder().addAllShardIds(shardIds))
+            .build());
   }
 
   private void discardUnusablePeerCheckpoint(StartEpoch.Builder start, Planning planning) {

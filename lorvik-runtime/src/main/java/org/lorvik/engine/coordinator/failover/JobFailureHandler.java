@@ -218,6 +218,11 @@ public final class JobFailureHandler {
     applyDecision(memoryPolicy.decideRelease(worker), epoch);
   }
 
+  /** See {@link MemoryPolicy#findDiskWaitError}. */
+  public Optional<JobError> findDiskWaitError() {
+    return memoryPolicy.findDiskWaitError();
+  }
+
   /** Pauses or fails a job whose partitions fit nowhere, or returns true if it may plan again. */
   public boolean handleFailedPlacement(String reason, boolean lacksDiskSpace) {
     Optional<JobError> error = memoryPolicy.classifyFailedPlacement(reason, lacksDiskSpace);

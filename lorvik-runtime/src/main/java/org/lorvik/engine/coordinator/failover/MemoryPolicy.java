@@ -2,10 +2,13 @@ package org.lorvik.engine.coordinator.failover;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.lorvik.engine.coordinator.context.ActiveJob;
 import org.lorvik.engine.coordinator.context.LeaderContext;
+import org.lorvik.engine.coordinator.context.Timeouts;
 import org.lorvik.engine.coordinator.failover.Decision.Evict;
 import org.lorvik.engine.coordinator.failover.Decision.Fail;
 import org.lorvik.engine.coordinator.failover.Decision.ResetWorker;
@@ -33,11 +36,15 @@ final class MemoryPolicy {
   private static final Retry NEW_EPOCH = new Retry(/* delayMillis= */ 0);
   private static final Backoff RETRY_BACKOFF_MILLIS = new Backoff(10_000, 2, 120_000);
 
+  /** The last report of a worker that waits for disk space. */
+  private record DiskWait(Failure failure, long reportMillis) {}
+
   private final ActiveJob job;
   private final LeaderContext context;
   private final WorkerRegistry workers;
   private final WorkerStallDetector stalls;
   private final JobMemory memory;
+  private final Map<WorkerInfo, DiskWait> diskWaitsByWorker = new LinkedHashMap<>();
   // Both counts start again with each new superstep.
   private int attemptCount;
   private int retryCount;
@@ -73,14 +80,19 @@ final class MemoryPolicy {
       // Any new epoch would restart this job.
       return List.of();
     }
-    boolean isRepeated = memory.hasShortage(worker);
-    memory.recordShortage(worker, failure);
     List<ShardAssignment> shards = job.getReplicated().getShardsOf(worker.getIncarnation());
     List<ShardAssignment> recoveringShards =
         shards.stream()
             .filter(
                 shard -> isRecovering && job.getReplicated().getRecoveringShards().contains(shard))
             .toList();
+    if (failure.hasDiskWaitMs()
+        && recoveringShards.isEmpty()
+        && job.getReplicated().getCommittedSuperstep() >= 0) {
+      return decideOnDiskWait(worker, failure);
+    }
+    boolean isRepeated = memory.hasShortage(worker);
+    memory.recordShortage(worker, failure);
     if (recoveringShards.size() == shards.size()
         || (recoveringShards.isEmpty() && !failure.getUsesReserve())) {
       return List.of(new ResetWorker(worker, failure.getMessage()));
@@ -94,6 +106,44 @@ final class MemoryPolicy {
     // A new epoch also drops the preloads, speculative loads and uncommitted peer copies.
     memory.abandonShards(recoveringShards);
     return List.of(NEW_EPOCH);
+  }
+
+  /**
+   * Keeps the healthy shards of a worker that waits for disk space. It counts as failed, like one
+   * with a hung disk, only if the others have the space to go on without it.
+   */
+  private List<Decision> decideOnDiskWait(WorkerInfo worker, Failure failure) {
+    diskWaitsByWorker.put(worker, new DiskWait(failure, context.getNowMillis()));
+    if (failure.getDiskWaitMs() < Timeouts.DISK_WAIT_GRACE_MILLIS
+        || !CheckpointIntervals.keepsLog(job.getRun())
+        || !memory.fitsOtherWorkers(worker, listDiskWaits().keySet())) {
+      return List.of();
+    }
+    diskWaitsByWorker.remove(worker);
+    memory.recordShortage(worker, failure);
+    return List.of(new ResetWorker(worker, failure.getMessage()));
+  }
+
+  /** Returns the error of a job that has waited for a worker's disk space beyond the grace time. */
+  Optional<JobError> findDiskWaitError() {
+    return listDiskWaits().entrySet().stream()
+        .filter(wait -> wait.getValue().failure.getDiskWaitMs() >= Timeouts.DISK_WAIT_GRACE_MILLIS)
+        .findFirst()
+        .map(
+            wait ->
+                new JobError(
+                    ErrorCode.INSUFFICIENT_MEMORY,
+                    "%s; worker %s keeps its partitions, and waits for free disk space"
+                        .formatted(wait.getValue().failure.getMessage(), wait.getKey().getId())));
+  }
+
+  /** A waiting worker repeats its report, so a wait has ended once the reports have stopped. */
+  private Map<WorkerInfo, DiskWait> listDiskWaits() {
+    diskWaitsByWorker
+        .values()
+        .removeIf(
+            wait -> context.getNowMillis() - wait.reportMillis > Timeouts.DISK_WAIT_GRACE_MILLIS);
+    return diskWaitsByWorker;
   }
 
   /** Takes the newest shard from {@code worker}, while a checkpoint has its current state. */

@@ -354,13 +354,31 @@ public final class ShardPlanner {
     // Only a drain justifies more disk than the job's size requires.
     boolean isDrain = current.stream().anyMatch(run -> !capacities.get(run.worker()).acceptsWork());
     return OvercommitSearch.findPlan(
-            capacities,
+            isDrain ? capacities : limitSharedWorkers(),
             memory.getJobBytes(),
             limited ->
                 new MovePlanner(sizes, limited, current, model)
                     .planMoves(reserved)
                     .or(() -> isDrain ? Optional.empty() : Optional.of(current)))
         .filter(runs -> !runs.equals(current));
+  }
+
+  /**
+   * Returns capacities that add nothing to a worker with another job's shards. No estimate covers
+   * their arrays and messages, so a move to that worker could lose the moved shards.
+   */
+  private List<WorkerCapacity> limitSharedWorkers() {
+    List<WorkerCapacity> limited = new ArrayList<>(capacities);
+    for (int index = 0; index < workers.size(); index++) {
+      WorkerInfo worker = workers.get(index);
+      if (memory.getOtherJobsBytes(worker) > 0) {
+        WorkerCapacity capacity = capacities.get(index);
+        long ownBytes =
+            memory.getMemoryBytes(job.getReplicated().getShardsOf(worker.getIncarnation()));
+        limited.set(index, new WorkerCapacity(capacity.speed(), ownBytes, capacity.acceptsWork()));
+      }
+    }
+    return limited;
   }
 
   private List<Placement> convertShards(List<ShardAssignment> shards) {

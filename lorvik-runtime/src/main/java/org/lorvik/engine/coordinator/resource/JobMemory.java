@@ -1,9 +1,10 @@
 package org.lorvik.engine.coordinator.resource;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,8 +40,10 @@ public final class JobMemory {
   private final WorkerRegistry membership;
   private final Map<Long, Shortage> shortagesByIncarnation = new HashMap<>();
   private final Set<ShardAssignment> abandonedShards = new HashSet<>();
+  private final Set<ShardAssignment> droppedShards = new HashSet<>();
   // The workers whose shortage has outlasted an epoch, and which have only healthy shards.
-  private final Set<WorkerInfo> releasingWorkers = new LinkedHashSet<>();
+  // Each has the shards that it owned at its report, since a move of any of them may suffice.
+  private final Map<WorkerInfo, List<ShardAssignment>> releasingWorkers = new LinkedHashMap<>();
   private boolean hasHadShortage;
   private @Nullable PartitionCosts partitionCosts;
   private long memoryShortageVersion = -1;
@@ -119,6 +122,29 @@ public final class JobMemory {
         .orElse(
             canRunEveryPartition(worker)
                 && getSpillCapacityBytes(worker) < getSpillBudgetBytes(worker));
+  }
+
+  /**
+   * Returns whether the measured use of {@code worker} fits in the free memory and disk space of
+   * the others, except for {@code fullWorkers} and those with a shortage.
+   */
+  public boolean fitsOtherWorkers(WorkerInfo worker, Set<WorkerInfo> fullWorkers) {
+    double freeBytes =
+        membership.getUsableWorkers().stream()
+            .filter(other -> !other.equals(worker) && !fullWorkers.contains(other))
+            .filter(other -> !hasShortage(other) && canRunEveryPartition(other))
+            .mapToDouble(
+                other ->
+                    (double) other.getMemoryBytes()
+                        + (double) getSpillCapacityBytes(other)
+                        - (double) getUsedBytes(other))
+            .sum();
+    return MemoryReserve.getDiskPartitionBytes((long) freeBytes) > getUsedBytes(worker);
+  }
+
+  private long getUsedBytes(WorkerInfo worker) {
+    WorkerMetrics metrics = membership.getMetrics(worker.getIncarnation());
+    return metrics.getNativeMemoryBytes() + metrics.getSpilledBytes();
   }
 
   /** Returns the size of the other jobs' partitions on {@code worker}. */
@@ -213,7 +239,7 @@ public final class JobMemory {
 
   /** Makes the next barrier take a checkpoint, after which {@code worker} releases a shard. */
   public void requestRelease(WorkerInfo worker) {
-    releasingWorkers.add(worker);
+    releasingWorkers.put(worker, job.getReplicated().getShardsOf(worker.getIncarnation()));
   }
 
   /** Called at the barrier of a committed checkpoint, which no superstep of this epoch follows. */
@@ -236,11 +262,12 @@ public final class JobMemory {
   }
 
   public Optional<WorkerInfo> findReleasingWorker() {
-    releasingWorkers.removeIf(
-        worker ->
-            !hasShortage(worker)
-                || job.getReplicated().getShardsOf(worker.getIncarnation()).isEmpty());
-    return releasingWorkers.stream().findFirst();
+    releasingWorkers
+        .entrySet()
+        .removeIf(
+            request ->
+                !hasShortage(request.getKey()) || !job.getShards().containsAll(request.getValue()));
+    return releasingWorkers.keySet().stream().findFirst();
   }
 
   public boolean hasHadShortage() {
@@ -261,6 +288,19 @@ public final class JobMemory {
   /** Makes the next epoch replace {@code shards}, as if they were lost. */
   public void abandonShards(List<ShardAssignment> shards) {
     abandonedShards.addAll(shards);
+  }
+
+  /** Returns the ids of the current epoch's abandoned shards by owner, each of them only once. */
+  public Map<Long, List<Integer>> takeAbandonedShardIds() {
+    Map<Long, List<Integer>> idsByIncarnation = new LinkedHashMap<>();
+    for (ShardAssignment shard : job.getShards()) {
+      if (isAbandoned(shard) && droppedShards.add(shard)) {
+        idsByIncarnation
+            .computeIfAbsent(shard.getIncarnation(), _ -> new ArrayList<>())
+            .add(shard.getId());
+      }
+    }
+    return idsByIncarnation;
   }
 
   public boolean isAbandoned(ShardAssignment shard) {
