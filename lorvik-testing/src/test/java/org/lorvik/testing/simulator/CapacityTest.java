@@ -6,6 +6,7 @@ import static org.lorvik.testing.simulator.EventQueue.SECOND;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -400,6 +401,28 @@ class CapacityTest {
               scheduleWorkerLoss(cluster);
             });
     assertThat(result.eventCounts).containsKey("FAILED");
+  }
+
+  @Test
+  void workingSetThatIsRefusedTwiceIsNotTriedOnEveryWorker() {
+    AtomicLong firstVertexId = new AtomicLong(-1);
+    Cluster result =
+        runScript(
+            createScenario(6, JOB),
+            cluster -> {
+              cluster.expectedFailureReason = "working set";
+              cluster.computeListener =
+                  call -> {
+                    if (call.superstep() == 4
+                        && call.vertexId()
+                            == firstVertexId.updateAndGet(id -> id < 0 ? call.vertexId() : id)) {
+                      cluster.countEvent(REFUSAL);
+                      throw new MemoryLimitException("not enough memory: working set", 1);
+                    }
+                  };
+            });
+    // The first attempt takes two refusals, and each of the other two takes one.
+    assertThat(result.eventCounts).containsKey(MEMORY_FAILURE).containsEntry(REFUSAL, 4);
   }
 
   @Test

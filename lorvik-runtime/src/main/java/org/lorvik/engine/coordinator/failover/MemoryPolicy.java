@@ -45,7 +45,8 @@ final class MemoryPolicy {
   private final WorkerStallDetector stalls;
   private final JobMemory memory;
   private final Map<WorkerInfo, DiskWait> diskWaitsByWorker = new LinkedHashMap<>();
-  // Both counts start again with each new superstep.
+  // These counts start again with each new superstep.
+  private int workingSetRefusalCount;
   private int attemptCount;
   private int retryCount;
   private int countedSuperstep = -1;
@@ -92,7 +93,7 @@ final class MemoryPolicy {
       return decideOnDiskWait(worker, failure);
     }
     boolean isRepeated = memory.hasShortage(worker);
-    memory.recordShortage(worker, failure);
+    recordShortage(worker, failure);
     if (recoveringShards.size() == shards.size()
         || (recoveringShards.isEmpty() && !failure.getUsesReserve())) {
       return List.of(new ResetWorker(worker, failure.getMessage()));
@@ -161,11 +162,7 @@ final class MemoryPolicy {
 
   /** Returns the error of a job whose partitions fit nowhere, or none if it may try again now. */
   Optional<JobError> classifyFailedPlacement(String reason, boolean lacksDiskSpace) {
-    if (countedSuperstep != job.getReplicated().getCommittedSuperstep()) {
-      countedSuperstep = job.getReplicated().getCommittedSuperstep();
-      attemptCount = 0;
-      retryCount = 0;
-    }
+    resetCountsOnProgress();
     boolean hasShortage = memory.describeShortage(workers.getUsableWorkers()).isPresent();
     boolean isPermanent = !lacksDiskSpace && !memory.isCapacityReduced();
     if (isPermanent && hasShortage && ++attemptCount < MAX_ATTEMPT_COUNT) {
@@ -201,5 +198,28 @@ final class MemoryPolicy {
     return new JobError(
         ErrorCode.INSUFFICIENT_MEMORY,
         otherBytes == 0 ? reason : reason + "; other paused jobs hold " + otherBytes + " bytes");
+  }
+
+  /**
+   * A working set that is refused twice in one superstep would be refused by every further worker
+   * of that size, so none of them tries it.
+   */
+  private void recordShortage(WorkerInfo worker, Failure failure) {
+    resetCountsOnProgress();
+    memory.recordShortage(worker, failure);
+    if (failure.getRefusedBytes() > 0 && ++workingSetRefusalCount > 1) {
+      workers.getUsableWorkers().stream()
+          .filter(other -> other.getMemoryBytes() <= worker.getMemoryBytes())
+          .forEach(other -> memory.recordShortage(other, failure));
+    }
+  }
+
+  private void resetCountsOnProgress() {
+    if (countedSuperstep != job.getReplicated().getCommittedSuperstep()) {
+      countedSuperstep = job.getReplicated().getCommittedSuperstep();
+      workingSetRefusalCount = 0;
+      attemptCount = 0;
+      retryCount = 0;
+    }
   }
 }
