@@ -3,7 +3,7 @@
 import re
 import signal
 
-from harness import describe_job, run_cases
+from harness import describe_job, require_setup, run_cases
 from harness.spill import SpillCluster
 
 
@@ -63,8 +63,9 @@ def joiner_without_budget_rolls_back_no_other_worker(stack):
     job_id = cluster.submit_arrays("output", array_mib=6, last_superstep=40, min_superstep_ms=300)
     cluster.require_spill(job_id, 2)
     cluster.start_budgeted_worker("w2", "1M")
-    cluster.wait_for_event(job_id, "worker_lost", 0)
-    return cluster.check_arrays(job_id, ["w2"])
+    violations = cluster.check_arrays(job_id)
+    require_setup("worker w2 cannot copy" in cluster.read_log("c0"), "no move to w2 was attempted")
+    return violations
 
 
 def drain_beyond_remaining_budget_stops_no_job(stack):

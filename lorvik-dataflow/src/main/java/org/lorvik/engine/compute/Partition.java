@@ -34,6 +34,7 @@ public final class Partition implements AutoCloseable {
   private @Nullable IncrementalCodec incrementalCodec;
   private boolean wasIdle;
   private volatile List<Pinnable> lastUsedMemory = List.of();
+  private volatile long lastUsedBytes;
 
   /**
    * Creates the state before superstep 0. The caller keeps ownership of {@code topology}. The state
@@ -109,6 +110,12 @@ public final class Partition implements AutoCloseable {
       }
     }
     lastUsedMemory = reused;
+    lastUsedBytes = bufferManager.sumCapacities(reused);
+  }
+
+  /** Returns the size of what {@link #prefetchMemory} makes resident. */
+  public long getLastUsedBytes() {
+    return lastUsedBytes;
   }
 
   /** Starts to read what the last superstep used. Thread-safe. */

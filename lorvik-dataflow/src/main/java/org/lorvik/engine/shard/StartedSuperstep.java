@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.Outbox;
@@ -28,6 +29,9 @@ import org.lorvik.engine.proto.SuperstepRecord;
  */
 final class StartedSuperstep implements AutoCloseable {
   private static final int MIN_MEASURED_MICROS = 5000;
+  // A disk reaches its sequential speed only with several requests in its queue.
+  private static final int PREFETCH_DIVISOR = 32;
+  private static final int MAX_PREFETCH_COUNT = 16;
 
   private final JobContext context;
   private final ShardExchange exchange;
@@ -38,6 +42,7 @@ final class StartedSuperstep implements AutoCloseable {
   private final @Nullable Delivery nextDelivery;
   private final ShardReport.Builder report;
   private final int[] computeMicros;
+  private final AtomicIntegerArray isPrefetched;
   // Over the partitions that may have work. Null until the input has been read.
   private @Nullable SuspendableLoop loop;
   private DeliverySchedule schedule = new DeliverySchedule.Late();
@@ -65,6 +70,7 @@ final class StartedSuperstep implements AutoCloseable {
             .setNetworkBytes(sender.getNetworkBytes())
             .setLogBytes(sender.getLogBytes());
     this.computeMicros = new int[partitions.length];
+    this.isPrefetched = new AtomicIntegerArray(partitions.length);
   }
 
   /**
@@ -148,7 +154,8 @@ final class StartedSuperstep implements AutoCloseable {
           scheduledIndex,
           (_, index) -> {
             computedIndex[0] = index;
-            prefetchSuccessor(index);
+            isPrefetched.set(index, 1);
+            prefetchSuccessors(index);
             computePartition(threadIndex, index);
             sortOutboxes(threadIndex, partitions[index]);
           });
@@ -158,13 +165,24 @@ final class StartedSuperstep implements AutoCloseable {
     }
   }
 
-  /** Prefetches the partition that this thread is likely to compute after that of {@code index}. */
-  private void prefetchSuccessor(int index) {
-    if (context.bufferManager.hasEvictedBuffers()) {
-      int distance = schedule.needsEveryPartition() ? 1 : context.executor.getThreadCount();
-      Objects.requireNonNull(loop)
-          .findLaterIndex(index, distance)
-          .ifPresent(next -> partitions[next].prefetchMemory());
+  /** Prefetches the partitions after that of {@code index}, up to a share of the memory. */
+  private void prefetchSuccessors(int index) {
+    if (!context.bufferManager.hasEvictedBuffers()) {
+      return;
+    }
+    // With early delivery, each thread has its own range of partitions.
+    int rangeCount = schedule.needsEveryPartition() ? context.executor.getThreadCount() : 1;
+    int minDistance = context.executor.getThreadCount() / rangeCount;
+    long remainingBytes = context.bufferManager.getLimitBytes() / PREFETCH_DIVISOR / rangeCount;
+    for (int next :
+        Objects.requireNonNull(loop).listLaterIndexes(index, MAX_PREFETCH_COUNT + minDistance)) {
+      remainingBytes -= partitions[next].getLastUsedBytes();
+      if (--minDistance < 0 && remainingBytes < 0) {
+        return;
+      }
+      if (isPrefetched.getAndSet(next, 1) == 0) {
+        partitions[next].prefetchMemory();
+      }
     }
   }
 

@@ -1,7 +1,6 @@
 package org.lorvik.engine.shard;
 
 import java.util.Arrays;
-import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.lorvik.engine.job.ParallelExecutor;
@@ -40,10 +39,10 @@ final class SuspendableLoop {
     }
   }
 
-  /** Returns the index that the loop starts {@code distance} iterations after {@code index}. */
-  OptionalInt findLaterIndex(int index, int distance) {
-    int position = Arrays.binarySearch(indexes, index) + distance;
-    return position < indexes.length ? OptionalInt.of(indexes[position]) : OptionalInt.empty();
+  /** Returns up to {@code maxCount} of the indexes that follow {@code index}. */
+  int[] listLaterIndexes(int index, int maxCount) {
+    int start = Arrays.binarySearch(indexes, index) + 1;
+    return Arrays.copyOfRange(indexes, start, Math.min(indexes.length, start + maxCount));
   }
 
   boolean isComplete() {

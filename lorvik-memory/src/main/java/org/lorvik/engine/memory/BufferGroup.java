@@ -22,7 +22,7 @@ public final class BufferGroup extends Pinnable {
 
   /** Returns the total size of the buffers. */
   public long getSize() {
-    return manager.sumCapacities(this);
+    return manager.sumCapacities(List.of(this));
   }
 
   /** Returns {@link BufferManager#allocateBuffer}'s result, which only this group pins. */

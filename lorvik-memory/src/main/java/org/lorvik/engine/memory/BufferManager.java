@@ -298,10 +298,11 @@ public final class BufferManager {
     }
   }
 
-  long sumCapacities(Pinnable memory) {
+  /** Returns the memory that {@code members} take while they are resident. */
+  public long sumCapacities(List<Pinnable> members) {
     long[] sum = {0};
     try (var _ = lock.acquireLock()) {
-      memory.forEachBlock(block -> sum[0] += block.capacity);
+      members.forEach(member -> member.forEachBlock(block -> sum[0] += block.capacity));
     }
     return sum[0];
   }

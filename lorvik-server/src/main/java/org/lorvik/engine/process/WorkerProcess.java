@@ -40,6 +40,8 @@ public final class WorkerProcess implements AutoCloseable {
   // Kubernetes and Google's spot machines send SIGKILL 30 s after SIGTERM.
 
   private static final long BUFFER_RELEASE_TIMEOUT_MILLIS = 3000;
+  // Each has one read in the disk's queue.
+  private static final int MIN_PREFETCH_THREAD_COUNT = 4;
 
   private final ProcessResources resources = new ProcessResources();
   private final CountDownLatch drainLatch = new CountDownLatch(1);
@@ -154,7 +156,8 @@ public final class WorkerProcess implements AutoCloseable {
             options.memoryBytes(),
             new BufferManager.Environment(
                 openSpillFile(workerDirectory, options),
-                EventThread.createExecutor("prefetch", threadCount),
+                EventThread.createExecutor(
+                    "prefetch", Math.max(MIN_PREFETCH_THREAD_COUNT, threadCount)),
                 () -> !eventThread.isCurrentThread() && !Transport.isNetworkThread(),
                 BUFFER_RELEASE_TIMEOUT_MILLIS,
                 EventThread::haltProcess));
