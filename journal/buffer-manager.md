@@ -58,7 +58,28 @@ On an idle machine, 150 PageRank supersteps on 100M edges with four workers of t
 The medians differ by 7%, so the target of 3% is missed.
 
 With 64M, that graph has 374 MiB on disk and a superstep reads at most 330 MiB. With 96M, `cdlp` completes. With 176M, `louvain` gives the same bytes, but reads and writes 220 to 250 GB,
-because every superstep opens all its arrays, which discarded their copies ([louvain-clusters.md](louvain-clusters.md) has the later figures). The time with a limited page cache was not measured.
+because every superstep opens all its arrays, which discarded their copies ([louvain-clusters.md](louvain-clusters.md) has the later figures).
+
+## All algorithms, and the disk's traffic
+
+A weighted crawl of 100M edges from text, on four workers with one thread. Single runs on a busy machine, with no limit on the page cache.
+
+| | Use at `83b555b`, MB | Supersteps there, s | With 4 x 64M, s | Most on disk, MB | Output |
+|---|---|---|---|---|---|
+| `pagerank`, 20 iterations | 820 | 2.5 | 6.1 | 171 | Equal to this build's in memory |
+| `wcc` | 1,064 | 1.4 | 1.9 | 603 | Equal to the release's |
+| `bfs` | 645 | 1.9 | 2.7 | 180 | Equal |
+| `sssp` | 1,554 | 3.1 | 9.9 | 1,094 | Equal |
+| `cdlp` | 1,454 | 4.7 | 6.2 | 543 | Equal |
+
+A temporary patch counted each block's reads and writes per superstep.
+
+- PageRank on 200M edges with 2 x 256M reads 305 to 340 MB per superstep, with 328 MB on disk. It reads and writes no block twice. A checkpoint at the barrier reads 78 MB of them again.
+- `sssp` has 1,094 MB on disk. It reads under 1 MB in supersteps with a few dozen active vertices, 11 MB with 1,545, and everything from 800,000 on.
+  Only the four supersteps that collect the remaining edges read some twice: once for the previous superstep's messages, and once for the program.
+
+With the spill file's pages dropped from the page cache every 50 ms, that PageRank superstep took 2.1 times the longer of its time in memory and its bytes at the disk's sequential speed.
+One thread read one partition ahead, so the disk had one small request at a time. Four threads and up to 16 partitions ahead made it 1.6 and 1.7, on a loaded machine whose disk reads 1.5 GB/s. The target is 1.3.
 
 ## Wrong guesses
 

@@ -36,6 +36,29 @@ The reserve first took every write beyond the budget. That reported shortages wh
 It now serves only a request that would otherwise be refused. A reserve inside the budget was not built: one superstep can allocate any amount, so it would have to be most of the budget. The checker now permits a repeated call of a
 healthy shard only on the worker whose allocation was refused.
 
+## A disk that refuses a write
+
+The reserve does not help if another process has taken the space. The allocation then failed, which lost a healthy shard, and with every disk full it rolled back the whole job.
+
+| Option | Verdict |
+|---|---|
+| Put the reserve in durable storage, so that the superstep ends and a checkpoint follows | Not built: the files belong to a process and not to a job, so they need their own cleanup, and storage may be on the same full disks |
+| Always wait | One full disk of 300 would stop a job that the others can finish in seconds |
+| **Wait. After 3 s, reset the worker only if the others have twice its measured use free** | Chosen (`DiskRetryPolicy`, `MemoryPolicy.decideOnDiskWait`). The estimate cannot decide that, since it omits arrays and messages |
+
+A wait ends with its epoch, unless a failure would lose a shard that the worker still owns. A waiting compute thread also keeps the worker from freeing a shard that it has given up, until the disk has space.
+An exhausted `--spill-budget` does not wait, since no event would end that. `full_disk_costs_one_worker every_disk_fills_during_superstep_without_rollback` also restarts the leader during the wait.
+
+## Five smaller causes
+
+| Symptom | Cause | Change |
+|---|---|---|
+| A move lost the moved shard on a worker that held a paused job's partitions | Both jobs' estimates were 21 KB, and their arrays 120 MB | Only a drain moves partitions to such a worker |
+| A worker was reset directly after a move had relieved it | Its request for a release outlived the shards that had caused it | The request ends when one of them leaves |
+| Shards that were given up before a pause stayed in the reserve | Only a new epoch freed them | The message `DropShards` |
+| A joiner's preload could fill its reserve | A worker without shards had no epoch in which to report that | Its preload fails, which abandons the move. A task's use of the reserve still goes unreported, since it ends with the task and nothing could be released |
+| `louvain` on workers of 20M paused after 16 recoveries | A working set fitted a worker, but not beside its other pinned buffers. Each worker tried it, in each of three attempts | After two refusals in one superstep, no further worker of that size tries it. Six simulated workers make four tries |
+
 ## The import
 
 The guess was that the import needed changes. It did not: the only obstacle was a check of the whole graph's size before the layouts, which is deleted.

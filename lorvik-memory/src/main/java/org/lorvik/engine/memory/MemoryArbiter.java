@@ -32,6 +32,7 @@ final class MemoryArbiter {
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
   // Eviction keeps this share of the limit free, for the threads that cannot evict.
   private static final int HEADROOM_DIVISOR = 16;
+  private static final long MAX_HEADROOM_BYTES = 64 << 20;
   // Free blocks up to this share of the limit are kept in preference to unpinned buffers.
   private static final int CACHE_DIVISOR = 32;
 
@@ -67,7 +68,11 @@ final class MemoryArbiter {
   }
 
   boolean lacksHeadroom() {
-    return store.getResidentBytes() > limitBytes - limitBytes / HEADROOM_DIVISOR / 2;
+    return store.getResidentBytes() > limitBytes - getHeadroomBytes() / 2;
+  }
+
+  private long getHeadroomBytes() {
+    return Math.min(MAX_HEADROOM_BYTES, limitBytes / HEADROOM_DIVISOR);
   }
 
   /** Adds {@code size} to the resident bytes, after it has freed or evicted as many. */
@@ -196,7 +201,7 @@ final class MemoryArbiter {
     IOException writeFailure = null;
     boolean mayEvict = environment.mayBlock().getAsBoolean();
     while (size <= limitBytes
-        && size > limitBytes - limitBytes / HEADROOM_DIVISOR - store.getRetainedBytes()) {
+        && size > limitBytes - getHeadroomBytes() - store.getRetainedBytes()) {
       Block victim = null;
       if (store.getCachedBytes() <= limitBytes / CACHE_DIVISOR && mayEvict) {
         victim = writeFailure == null ? store.selectVictim() : store.policy.selectCleanVictim();

@@ -123,8 +123,8 @@ final class EpochFactory {
         checkpoints,
         requests,
         new RecoveryRebalancer(job, membership, this::createPlanner),
-        // A replay of one superstep at a time needs only the space of a normal superstep.
-        memory.hasHadShortage() ? 1 : EpochBarrier.computeWindowLength(job.getReplicated()),
+        Math.min(
+            memory.computeMaxRedoWindow(), EpochBarrier.computeWindowLength(job.getReplicated())),
         firstNewShardId,
         startNanos);
   }

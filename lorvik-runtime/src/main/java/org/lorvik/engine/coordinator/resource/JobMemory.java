@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.coordinator.context.ActiveJob;
 import org.lorvik.engine.coordinator.membership.WorkerRegistry;
 import org.lorvik.engine.coordinator.metadata.ClusterState;
+import org.lorvik.engine.coordinator.metadata.ReplicatedJob;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.placement.PartitionSizes;
@@ -29,6 +30,8 @@ import org.lorvik.engine.proto.WorkerMetrics;
 public final class JobMemory {
   // One job's program instances, or one of its readers, may take 85% of a worker's heap.
   private static final int CONCURRENT_PROGRAMS_HEAP_DIVISOR = 8;
+  // The replay of one superstep overlaps with the redo of the previous one.
+  private static final int MIN_REDO_WINDOW_LENGTH = 2;
 
   /**
    * A worker's failed allocation, with its least disk capacity since, and the worker count then.
@@ -272,6 +275,36 @@ public final class JobMemory {
 
   public boolean hasHadShortage() {
     return hasHadShortage;
+  }
+
+  /**
+   * Returns how many supersteps' replayed frames every adopter can keep in its free memory. A
+   * replay of one superstep at a time needs only the space of a normal superstep.
+   */
+  public int computeMaxRedoWindow() {
+    ReplicatedJob data = job.getReplicated();
+    if (hasHadShortage || data.getCommittedSuperstep() < 0) {
+      return hasHadShortage ? 1 : Integer.MAX_VALUE;
+    }
+    double frameBytes =
+        (double)
+            data.getHistory()
+                .getRecord(data.getCommittedSuperstep())
+                .getMetrics()
+                .getNetworkBytes();
+    Set<ShardAssignment> recoveringShards = Set.copyOf(data.getRecoveringShards());
+    double windowLength = Integer.MAX_VALUE;
+    for (WorkerInfo worker : membership.getLiveWorkers()) {
+      List<ShardAssignment> shards = data.getShardsOf(worker.getIncarnation());
+      long adoptedBytes =
+          getMemoryBytes(shards.stream().filter(recoveringShards::contains).toList());
+      if (adoptedBytes > 0) {
+        double freeBytes = (double) (worker.getMemoryBytes() - getMemoryBytes(shards));
+        double inputBytes = frameBytes * (double) adoptedBytes / (double) getJobBytes();
+        windowLength = Math.min(windowLength, freeBytes / Math.max(1, inputBytes));
+      }
+    }
+    return Math.max(MIN_REDO_WINDOW_LENGTH, (int) windowLength);
   }
 
   /** Describes the shortage of one of {@code workers}, preferably a full disk. */
