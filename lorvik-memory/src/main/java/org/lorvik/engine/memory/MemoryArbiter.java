@@ -32,6 +32,7 @@ final class MemoryArbiter {
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
   // Eviction keeps this share of the limit free, for the threads that cannot evict.
   private static final int HEADROOM_DIVISOR = 16;
+  private static final long MAX_HEADROOM_BYTES = 64 << 20;
   // Free blocks up to this share of the limit are kept in preference to unpinned buffers.
   private static final int CACHE_DIVISOR = 32;
 
@@ -42,6 +43,7 @@ final class MemoryArbiter {
   private final WorkingSetQueue workingSets;
   private volatile long limitBytes;
   volatile Consumer<MemoryLimitException> reserveListener = _ -> {};
+  volatile DiskRetryPolicy diskRetryPolicy = DiskRetryPolicy.NEVER;
 
   MemoryArbiter(
       BufferManager manager,
@@ -66,7 +68,11 @@ final class MemoryArbiter {
   }
 
   boolean lacksHeadroom() {
-    return store.getResidentBytes() > limitBytes - limitBytes / HEADROOM_DIVISOR / 2;
+    return store.getResidentBytes() > limitBytes - getHeadroomBytes() / 2;
+  }
+
+  private long getHeadroomBytes() {
+    return Math.min(MAX_HEADROOM_BYTES, limitBytes / HEADROOM_DIVISOR);
   }
 
   /** Adds {@code size} to the resident bytes, after it has freed or evicted as many. */
@@ -77,6 +83,8 @@ final class MemoryArbiter {
   /** Returns false, and reserves nothing, once {@code isNeeded} is false. */
   private boolean reserveWhileNeeded(long size, Shortage shortage, BooleanSupplier isNeeded) {
     MemoryLimitException diskRefusal = null;
+    DiskRetryPolicy retryPolicy = diskRetryPolicy;
+    int attemptCount = 0;
     while (isNeeded.getAsBoolean()) {
       IOException writeFailure =
           evictBlocks(size, shortage, /* mayUseReserve= */ diskRefusal != null);
@@ -94,14 +102,16 @@ final class MemoryArbiter {
                     environment.disk(),
                     store.getStatistics().diskBytes(),
                     writeFailure.getMessage());
-        boolean mayUseReserve =
-            diskRefusal == null && shortage != Shortage.REFUSE && !OptionalAllocations.isActive();
+        boolean hasUsedReserve = diskRefusal != null;
         diskRefusal =
             writeFailure instanceof EvictionDisk.BudgetExceededException
                 ? new MemoryLimitException(message)
                 : new DiskFullException(message);
-        if (!mayUseReserve) {
+        if (shortage == Shortage.REFUSE || OptionalAllocations.isActive()) {
           throw diskRefusal;
+        } else if (hasUsedReserve) {
+          awaitDiskSpace(retryPolicy, diskRefusal, ++attemptCount);
+          diskRefusal = null;
         }
       } else if (shortage == Shortage.EXCEED) {
         break;
@@ -119,6 +129,16 @@ final class MemoryArbiter {
     boolean isReserved = isNeeded.getAsBoolean();
     store.addResidentBytes(isReserved ? size : 0);
     return isReserved;
+  }
+
+  /** Throws {@code refusal}, unless free disk space would end it and {@code policy} has waited. */
+  private void awaitDiskSpace(
+      DiskRetryPolicy policy, MemoryLimitException refusal, int attemptCount) {
+    try (var _ = lock.releaseLock()) {
+      if (!(refusal instanceof DiskFullException full && policy.awaitRetry(full, attemptCount))) {
+        throw refusal;
+      }
+    }
   }
 
   MemoryLimitException createRefusal(long size, long availableBytes) {
@@ -181,7 +201,7 @@ final class MemoryArbiter {
     IOException writeFailure = null;
     boolean mayEvict = environment.mayBlock().getAsBoolean();
     while (size <= limitBytes
-        && size > limitBytes - limitBytes / HEADROOM_DIVISOR - store.getRetainedBytes()) {
+        && size > limitBytes - getHeadroomBytes() - store.getRetainedBytes()) {
       Block victim = null;
       if (store.getCachedBytes() <= limitBytes / CACHE_DIVISOR && mayEvict) {
         victim = writeFailure == null ? store.selectVictim() : store.policy.selectCleanVictim();
