@@ -359,10 +359,11 @@ record Scenario(
 
   private static Workload drawWorkload(EventQueue queue) {
     // Louvain has so many supersteps that these fault rates would reach only its first phases.
+    // The seed itself selects the programs after it.
     Workload.Program program =
         queue.drawElement(
             Stream.of(Workload.Program.values())
-                .filter(each -> each != Workload.Program.LOUVAIN)
+                .filter(each -> each.compareTo(Workload.Program.LOUVAIN) < 0)
                 .toList());
     boolean isClustered = queue.random.nextBoolean();
     // ApiProgram would take seconds on the large graph.
