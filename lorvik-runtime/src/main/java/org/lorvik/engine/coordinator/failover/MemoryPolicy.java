@@ -220,7 +220,7 @@ final class MemoryPolicy {
     resetCountsOnProgress();
     memory.recordShortage(worker, failure);
     if (failure.getRefusedBytes() > 0 && ++workingSetRefusalCount > 1) {
-      workers.getUsableWorkers().stream()
+      workers.getUsableWorkers(job.getReplicated()).stream()
           .filter(other -> other.getMemoryBytes() <= worker.getMemoryBytes())
           .forEach(other -> memory.recordShortage(other, failure));
     }

@@ -133,7 +133,7 @@ public final class JobMemory {
    */
   public boolean fitsOtherWorkers(WorkerInfo worker, Set<WorkerInfo> fullWorkers) {
     double freeBytes =
-        membership.getUsableWorkers().stream()
+        membership.getUsableWorkers(job.getReplicated()).stream()
             .filter(other -> !other.equals(worker) && !fullWorkers.contains(other))
             .filter(other -> !hasShortage(other) && canRunEveryPartition(other))
             .mapToDouble(
