@@ -36,6 +36,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [A vertex order from the edges](vertex-order.md)
 - [Importing by rows](import-by-rows.md)
 - [Clustering before the ids are numbered](clustering-by-rows.md)
+- [Keeping a partition on its worker during the import](resident-import.md)
+- [Clustering by votes over small samples](clustering-by-samples.md)
+- [Derived graphs](derived-graphs.md)
 
 ## Storage
 
@@ -70,6 +73,13 @@ Each entry records one design decision: the problem, the options with their numb
 - [Louvain: clusters within partitions](louvain-clusters.md)
 - [Fewer bits per value](message-precision.md)
 - [A search's filters on many workers](search-filters.md)
+- [Shared rows](shared-rows.md)
+- [Fewer instructions per PageRank superstep](superstep-instructions.md)
+- [Vector channels](vector-channels.md)
+- [Harmonic centrality in passes](hyperball.md)
+- [PageRank for many topics](topic-ranks.md)
+- [Predecessors](predecessors.md)
+- [Strongly connected components](strong-components.md)
 
 ## Memory
 
@@ -80,6 +90,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Point-to-point messages: copies and spilling](point-to-point-memory.md)
 - [Evictable channels](evictable-channels.md)
 - [Packed rows, and the rest of PageRank's memory](packed-rows.md)
+- [Memory at the harder target's size](memory-at-full-size.md)
 
 ## Network and security
 
@@ -113,6 +124,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Moves by pre-copy](precopy.md)
 - [A recovery that does not wait for storage](replay-shards.md)
 - [Workers that join during a recovery share it](shared-recovery.md)
+- [The leader's bytes for an epoch](epoch-messages.md)
 
 ## Coordinator and failures
 
@@ -125,7 +137,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Infinite loops in users' programs](infinite-loops.md)
 - [What can make a job FAILED](job-failure-audit.md)
 - [Bounding a coordinator's memory](job-history.md)
-- [Running other jobs while one is paused](job-scheduling.md)
+- [Sharing the workers between jobs](job-scheduling.md)
 - [A job's states and error codes](job-state-machine.md)
 - [Where a jar's master runs](master-process.md)
 - [The metadata version](metadata-version.md)
@@ -173,3 +185,4 @@ Each entry records one design decision: the problem, the options with their numb
 - [Comparing with other engines](peer-comparison.md)
 - [Running on separate machines](separate-machines.md)
 - [The new exchange, import and recovery on sixteen machines](sixteen-machines.md)
+- [The brief's size and the harder target](full-size.md)

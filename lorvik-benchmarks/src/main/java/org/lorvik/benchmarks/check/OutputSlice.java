@@ -3,6 +3,7 @@ package org.lorvik.benchmarks.check;
 import static org.lorvik.benchmarks.check.PageRankCheck.DAMPING;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import org.lorvik.engine.graph.Adjacency;
@@ -31,17 +32,15 @@ final class OutputSlice {
     hashesByFileName.put(fileName, hash);
   }
 
-  /** Adds the PageRank terms of {@code partitions}. */
-  void addPartitions(StoredOutput output, StoredGraph graph, PartitionRange partitions)
+  /** Adds the PageRank terms of {@code partitions}, whose missing {@code ranks} are NaN. */
+  void addPartitions(StoredGraph graph, PartitionRange partitions, double[] ranks)
       throws IOException {
     long[] firstIndexes = graph.getFirstVertexIndexes();
-    RankReader reader = new RankReader(graph, partitions);
-    for (int valueCount : output.mapFiles(file -> reader.readFile(output, file))) {
-      vertexCount += valueCount;
-    }
+    vertexCount += Arrays.stream(ranks).filter(rank -> !Double.isNaN(rank)).count();
     for (int partition = partitions.first(); partition < partitions.end(); partition++) {
-      addRanks(
-          graph, partition, reader.getRanks(firstIndexes[partition], firstIndexes[partition + 1]));
+      int start = (int) (firstIndexes[partition] - firstIndexes[partitions.first()]);
+      int end = (int) (firstIndexes[partition + 1] - firstIndexes[partitions.first()]);
+      addRanks(graph, partition, Arrays.copyOfRange(ranks, start, end));
     }
   }
 

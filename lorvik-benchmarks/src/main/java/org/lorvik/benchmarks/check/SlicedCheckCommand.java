@@ -6,8 +6,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.ManifestReference;
@@ -47,6 +47,9 @@ public final class SlicedCheckCommand implements Callable<Integer> {
   @Option(names = "--slice", description = "Write this slice, from 0. Without it, merge all.")
   @Nullable Integer sliceIndex;
 
+  @Option(names = "--distribute", description = "With --graph, every slice's first step.")
+  boolean distributesRanks;
+
   @Option(names = "--tolerance", description = "The relative error allowed for a sampled rank.")
   double tolerance = 1e-9;
 
@@ -73,24 +76,40 @@ public final class SlicedCheckCommand implements Callable<Integer> {
       if (sliceIndex == null) {
         mergeSlices(storage, files.size(), graph);
       } else {
-        OutputSlice slice = new OutputSlice();
-        for (int index = sliceIndex; index < files.size(); index += sliceCount) {
-          slice.addHash(files.get(index).getName(), output.hashFile(files.get(index)));
-        }
-        if (graph != null) {
-          long count = graph.getPartitionCount();
-          int first = (int) (count * sliceIndex / sliceCount);
-          int end = (int) (count * (sliceIndex + 1) / sliceCount);
-          slice.addPartitions(output, graph, new PartitionRange(first, end));
-        }
-        storage.writeFile(
-            getSliceLocation(sliceIndex), GSON.toJson(slice).getBytes(StandardCharsets.UTF_8));
+        processSlice(storage, output, files, graph, sliceIndex);
       }
       return 0;
     } catch (IOException | WrongAnswerException | IllegalArgumentException exception) {
       command.commandLine().getErr().println("lorvik-check-output: " + exception.getMessage());
       return 1;
     }
+  }
+
+  private void processSlice(
+      Storage storage,
+      StoredOutput output,
+      List<FileStatus> allFiles,
+      @Nullable StoredGraph graph,
+      int index)
+      throws IOException {
+    List<FileStatus> files =
+        IntStream.iterate(index, file -> file < allFiles.size(), file -> file + sliceCount)
+            .mapToObj(allFiles::get)
+            .toList();
+    OutputSlice slice = new OutputSlice();
+    if (graph != null) {
+      RankShuffle shuffle =
+          new RankShuffle(storage, graph, Locations.normalizeLocation(sliceDirectory), sliceCount);
+      if (distributesRanks) {
+        shuffle.writeRanks(index, output, files);
+        return;
+      }
+      slice.addPartitions(graph, shuffle.getPartitions(index), shuffle.readRanks(index));
+    }
+    for (FileStatus file : files) {
+      slice.addHash(file.getName(), output.hashFile(file));
+    }
+    storage.writeFile(getSliceLocation(index), GSON.toJson(slice).getBytes(StandardCharsets.UTF_8));
   }
 
   private void mergeSlices(Storage storage, int fileCount, @Nullable StoredGraph graph)

@@ -19,7 +19,7 @@ public record StoredOutput(Storage storage, String location) {
   // A benchmark's jobs repeat their output, whose download takes 30 s at 200 million vertices.
   private static final Map<String, String> HASHES_BY_CHECKSUM = new ConcurrentHashMap<>();
 
-  interface FileFunction<T> {
+  private interface FileFunction<T> {
     T mapFile(FileStatus file) throws IOException;
   }
 
@@ -65,7 +65,7 @@ public record StoredOutput(Storage storage, String location) {
     return mapFiles(file -> function.apply(readFile(file)));
   }
 
-  <T> List<T> mapFiles(FileFunction<T> function) throws IOException {
+  private <T> List<T> mapFiles(FileFunction<T> function) throws IOException {
     return listPartFiles().parallelStream()
         .map(
             file -> {

@@ -39,23 +39,29 @@ class SlicedCheckCommandTest {
     List<String> lines = Files.readAllLines(file);
     lines.add(0, lines.remove(1));
     Files.write(file, lines);
-    runCheck("--slice-count 1 --slice 0", 0);
+    writeSlices(1);
     assertThat(runCheck("--slice-count 1", 1)).contains("vertex at index 0").doesNotContain(hash);
 
     lines.set(0, "0\t0.5");
     Files.write(file, lines);
-    runCheck("--slice-count 1 --slice 0", 0);
+    writeSlices(1);
     assertThat(runCheck("--slice-count 1", 1)).contains("the ranks sum to");
 
     Files.delete(file);
-    runCheck("--slice-count 1 --slice 0", 0);
+    writeSlices(1);
     assertThat(runCheck("--slice-count 1", 1)).contains("expected 30000 and 200000");
   }
 
   private String checkSlices(int sliceCount) {
-    IntStream.range(0, sliceCount)
-        .forEach(index -> runCheck("--slice-count " + sliceCount + " --slice " + index, 0));
+    writeSlices(sliceCount);
     return runCheck("--slice-count " + sliceCount, 0);
+  }
+
+  private void writeSlices(int sliceCount) {
+    for (String step : List.of("--distribute --slice ", "--slice ")) {
+      IntStream.range(0, sliceCount)
+          .forEach(index -> runCheck("--slice-count " + sliceCount + " " + step + index, 0));
+    }
   }
 
   private String runCheck(String options, int expectedExitCode) {
