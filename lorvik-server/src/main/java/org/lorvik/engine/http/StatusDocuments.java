@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.client.ClusterStatus;
 import org.lorvik.client.JobState;
 import org.lorvik.client.JobStatus;
+import org.lorvik.engine.job.JobSpecs;
 import org.lorvik.engine.proto.ErrorCode;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.PartitionStatus;
@@ -69,13 +70,15 @@ final class StatusDocuments {
         convertText(job.getReason()),
         convertErrorCode(job.getState(), job.getErrorCode()),
         job.getLacksMemory(),
+        job.getIsSuspended(),
+        spec.getPriority(),
+        spec.getMaxWorkers() == 0 ? null : spec.getMaxWorkers(),
         job.getSuperstep(),
         convertCheckpoint(job.getCheckpointSuperstep()),
-        spec.hasRun() ? "run" : spec.hasGenerate() ? "generate" : "import",
+        JobSpecs.getActionName(spec),
         convertText(spec.getRun().getProgram().getClassName()),
         new TreeMap<>(spec.getRun().getProgram().getParametersMap()),
-        convertText(
-            (spec.hasRun() ? spec.getRun().getInput() : spec.getImportGraph()).getLocation()),
+        convertText(JobSpecs.getInput(spec).getLocation()),
         spec.getOutputLocation(),
         JobOptions.listOptions(spec),
         job.getSubmitTimeMs(),
@@ -199,6 +202,7 @@ final class StatusDocuments {
         info.getMemoryBytes(),
         metrics,
         expandShards(worker.getShardsList()),
+        convertText(worker.getJobId()),
         ProductVersion.resolveVersion(info.getVersion()),
         convertText(worker.getRefusal()));
   }

@@ -35,6 +35,46 @@ class DeadHostTest {
         .isEqualTo(3);
   }
 
+  /** See journal/bugs/late-eviction-commit.md. */
+  @Test
+  void workerRejoinsAfterAnEvictionThatCommitsLongAfterItsOutage() {
+    Consumer<Cluster> fault =
+        cluster -> {
+          cluster.links.isolateHost(cluster.workers.getFirst().host, 2 * SECOND, true, false);
+          cluster.eventListener =
+              () -> {
+                if (cluster.getEventCount("proposed eviction") > 0) {
+                  cluster.coordinators.getFirst().process.pauseProcess(10 * SECOND);
+                  cluster.eventListener = () -> {};
+                }
+              };
+          cluster.queue.scheduleEvent(
+              15 * SECOND,
+              () -> {
+                assertThat(cluster.evictionCauses).hasSize(1);
+                assertThat(cluster.members).hasSize(WORKER_COUNT);
+              });
+        };
+    assertThat(countEvictions(16 * SECOND, fault)).isEqualTo(1);
+  }
+
+  /** See journal/bugs/late-eviction-commit.md. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 100, 150, 200, 250})
+  void pausedLeaderEvictsNoHostThatHasReturned(int pauseDelayMillis) {
+    Consumer<Cluster> fault =
+        cluster -> {
+          isolateWorkers(cluster, 1, 2 * SECOND, 0);
+          Runnable pauseLeader =
+              () -> cluster.coordinators.getFirst().process.pauseProcess(10 * SECOND);
+          FaultScripts.runAfterEvent(
+              cluster,
+              "host probe",
+              () -> cluster.queue.scheduleEvent(pauseDelayMillis * MILLISECOND, pauseLeader));
+        };
+    assertThat(countEvictions(15 * SECOND, fault)).isZero();
+  }
+
   @Test
   void keepsHostAfterShortOutage() {
     assertThat(countEvictions(SECOND, cluster -> isolateWorkers(cluster, 1, 300 * MILLISECOND, 0)))

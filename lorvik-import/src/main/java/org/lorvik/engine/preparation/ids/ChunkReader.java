@@ -5,7 +5,6 @@ import java.util.List;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.preparation.order.Clustering;
-import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RowSink;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.preparation.sort.SortContext;
@@ -21,7 +20,7 @@ public final class ChunkReader {
   private final int chunkIndex;
   private final InputChunk chunk;
 
-  public ChunkReader(SortContext task, PreparationState state, int chunkIndex) {
+  private ChunkReader(SortContext task, PreparationState state, int chunkIndex) {
     this.task = task;
     this.state = state;
     this.chunkIndex = chunkIndex;
@@ -33,7 +32,7 @@ public final class ChunkReader {
    *
    * @param positions reads the state's id runs, with the bounds {@link IdPositions#getFirstKeys}
    */
-  public NativeBuffer readIndexes(ShuffleReader positions) throws IOException {
+  private NativeBuffer readIndexes(ShuffleReader positions) throws IOException {
     long[] firstRangeIndexes =
         state.getFirstRangeIndexesList().stream().mapToLong(Long::longValue).toArray();
     NativeBuffer indexes =
@@ -53,10 +52,6 @@ public final class ChunkReader {
   }
 
   /** Scans the edges, with each endpoint replaced by its int64 in {@code valuesByRank}. */
-  public void scanEdges(NativeBuffer valuesByRank, BatchSink sink) throws IOException {
-    scanRows(valuesByRank, RowSink.expandRows(sink));
-  }
-
   private void scanRows(NativeBuffer valuesByRank, RowSink sink) throws IOException {
     try (NativeBuffer valuesByNumber =
         task.getBufferManager().allocateBuffer((long) chunk.getNumberCount() * Long.BYTES)) {
@@ -91,8 +86,7 @@ public final class ChunkReader {
         ChunkReader reader = new ChunkReader(task, state, index);
         try (NativeBuffer indexes =
             state.hasClustering()
-                ? Clustering.readIndexes(
-                    task, state.getClustering(), index, reader.chunk.getIdCount())
+                ? Clustering.readIndexes(task, index)
                 : reader.readIndexes(positions)) {
           reader.scanRows(indexes, sink);
         }

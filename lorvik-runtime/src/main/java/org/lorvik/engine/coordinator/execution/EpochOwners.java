@@ -11,7 +11,6 @@ import org.lorvik.engine.coordinator.context.ActiveJob;
 import org.lorvik.engine.coordinator.context.JobMessages;
 import org.lorvik.engine.coordinator.context.LeaderContext;
 import org.lorvik.engine.coordinator.membership.WorkerRegistry;
-import org.lorvik.engine.coordinator.metadata.PeerCheckpoints;
 import org.lorvik.engine.coordinator.rebalance.WorkerSpeeds;
 import org.lorvik.engine.coordinator.resource.JobMemory;
 import org.lorvik.engine.proto.Configure;
@@ -153,11 +152,17 @@ public final class EpochOwners {
             .createConfiguration(shards)
             .setHandover(job.getReplicated().getHandover())
             .setAdvanceRound(roundNumber)
-            .setAdopters(job.getReplicated().getAdopters())
             .addAllFutureShards(futureShards);
-    if (job.getReplicated().hasPeerCheckpoint()) {
-      configuration.setPeerCheckpoint(PeerCheckpoints.describeForWorkers(job.getReplicated()));
-    }
+    OwnConfigurations ownConfigurations = new OwnConfigurations(job.getReplicated());
+    connectionIds.forEach(
+        (incarnation, id) ->
+            context.sendToWorker(
+                id,
+                messages
+                    .createMessage()
+                    .setEpoch(epoch)
+                    .setOwnConfiguration(ownConfigurations.createConfiguration(incarnation))
+                    .build()));
     broadcastMessage(messages.createMessage().setConfigure(configuration));
   }
 }

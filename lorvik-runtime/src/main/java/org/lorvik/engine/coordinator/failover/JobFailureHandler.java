@@ -3,6 +3,7 @@ package org.lorvik.engine.coordinator.failover;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.lorvik.engine.coordinator.context.ActiveJob;
@@ -77,11 +78,15 @@ public final class JobFailureHandler {
     taskPolicy = new TaskFailurePolicy(workers.getHeartbeats(), inputs, attribution);
     ownerPolicy = new OwnerFailurePolicy(job, context, cluster, workers, attribution);
     taskExits =
-        new RepeatedExitPolicy(context, workers, /* runsUserCode= */ false, this::handleError);
+        new RepeatedExitPolicy(
+            job.getReplicated(), context, workers, /* runsUserCode= */ false, this::handleError);
     boolean hasJar = !job.getRun().getProgram().getJarLocation().isEmpty();
     shardExits =
         new ShardExits(
-            job, context, new RepeatedExitPolicy(context, workers, hasJar, this::handleError));
+            job,
+            context,
+            new RepeatedExitPolicy(
+                job.getReplicated(), context, workers, hasJar, this::handleError));
   }
 
   public HealthMonitor getHealth() {
@@ -218,6 +223,11 @@ public final class JobFailureHandler {
     applyDecision(memoryPolicy.decideRelease(worker), epoch);
   }
 
+  /** See {@link MemoryPolicy#findDiskWaitError}. */
+  public Optional<JobError> findDiskWaitError() {
+    return memoryPolicy.findDiskWaitError();
+  }
+
   /** Pauses or fails a job whose partitions fit nowhere, or returns true if it may plan again. */
   public boolean handleFailedPlacement(String reason, boolean lacksDiskSpace) {
     Optional<JobError> error = memoryPolicy.classifyFailedPlacement(reason, lacksDiskSpace);
@@ -225,9 +235,21 @@ public final class JobFailureHandler {
     return error.isEmpty();
   }
 
-  /** Pauses a job whose tasks lack memory, until the workers, their jobs or their disks change. */
-  public void handleTaskShortage(String reason, boolean lacksDiskSpace) {
-    handleError(memoryPolicy.blockJob(reason, /* needsRetry= */ lacksDiskSpace));
+  /**
+   * Handles a task whose allocation was refused, and returns whether it runs again.
+   *
+   * @param raiseTaskMemory gives the next attempt more memory, or returns false if that is
+   *     impossible
+   */
+  public boolean handleRefusedTask(Failure failure, BooleanSupplier raiseTaskMemory) {
+    Optional<JobError> error = memoryPolicy.classifyRefusedTask(failure, raiseTaskMemory);
+    error.ifPresent(this::handleError);
+    return !job.isOutcomeProposed();
+  }
+
+  /** Pauses a job whose tasks lack memory, until the workers or their jobs change. */
+  public void handleTaskShortage(String reason) {
+    handleError(memoryPolicy.blockJob(reason, /* needsRetry= */ false));
   }
 
   /** Delivers the lost frames again in a new epoch, or evicts one of a pair that keeps failing. */

@@ -1,9 +1,10 @@
 package org.lorvik.engine.coordinator.resource;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.coordinator.context.ActiveJob;
 import org.lorvik.engine.coordinator.membership.WorkerRegistry;
 import org.lorvik.engine.coordinator.metadata.ClusterState;
+import org.lorvik.engine.coordinator.metadata.ReplicatedJob;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.placement.MemoryReserve;
 import org.lorvik.engine.placement.PartitionSizes;
@@ -28,6 +30,8 @@ import org.lorvik.engine.proto.WorkerMetrics;
 public final class JobMemory {
   // One job's program instances, or one of its readers, may take 85% of a worker's heap.
   private static final int CONCURRENT_PROGRAMS_HEAP_DIVISOR = 8;
+  // The replay of one superstep overlaps with the redo of the previous one.
+  private static final int MIN_REDO_WINDOW_LENGTH = 2;
 
   /**
    * A worker's failed allocation, with its least disk capacity since, and the worker count then.
@@ -39,8 +43,10 @@ public final class JobMemory {
   private final WorkerRegistry membership;
   private final Map<Long, Shortage> shortagesByIncarnation = new HashMap<>();
   private final Set<ShardAssignment> abandonedShards = new HashSet<>();
+  private final Set<ShardAssignment> droppedShards = new HashSet<>();
   // The workers whose shortage has outlasted an epoch, and which have only healthy shards.
-  private final Set<WorkerInfo> releasingWorkers = new LinkedHashSet<>();
+  // Each has the shards that it owned at its report, since a move of any of them may suffice.
+  private final Map<WorkerInfo, List<ShardAssignment>> releasingWorkers = new LinkedHashMap<>();
   private boolean hasHadShortage;
   private @Nullable PartitionCosts partitionCosts;
   private long memoryShortageVersion = -1;
@@ -121,6 +127,29 @@ public final class JobMemory {
                 && getSpillCapacityBytes(worker) < getSpillBudgetBytes(worker));
   }
 
+  /**
+   * Returns whether the measured use of {@code worker} fits in the free memory and disk space of
+   * the others, except for {@code fullWorkers} and those with a shortage.
+   */
+  public boolean fitsOtherWorkers(WorkerInfo worker, Set<WorkerInfo> fullWorkers) {
+    double freeBytes =
+        membership.getUsableWorkers(job.getReplicated()).stream()
+            .filter(other -> !other.equals(worker) && !fullWorkers.contains(other))
+            .filter(other -> !hasShortage(other) && canRunEveryPartition(other))
+            .mapToDouble(
+                other ->
+                    (double) other.getMemoryBytes()
+                        + (double) getSpillCapacityBytes(other)
+                        - (double) getUsedBytes(other))
+            .sum();
+    return MemoryReserve.getDiskPartitionBytes((long) freeBytes) > getUsedBytes(worker);
+  }
+
+  private long getUsedBytes(WorkerInfo worker) {
+    WorkerMetrics metrics = membership.getMetrics(worker.getIncarnation());
+    return metrics.getNativeMemoryBytes() + metrics.getSpilledBytes();
+  }
+
   /** Returns the size of the other jobs' partitions on {@code worker}. */
   public long getOtherJobsBytes(WorkerInfo worker) {
     return cluster.getStartedJobs().stream()
@@ -130,7 +159,9 @@ public final class JobMemory {
   }
 
   public long getOtherJobsBytes() {
-    return membership.getLiveWorkers().stream().mapToLong(this::getOtherJobsBytes).sum();
+    return membership.getLiveWorkers(job.getReplicated()).stream()
+        .mapToLong(this::getOtherJobsBytes)
+        .sum();
   }
 
   /**
@@ -138,20 +169,21 @@ public final class JobMemory {
    * job with shards never waits, so no two jobs wait for each other.
    */
   public String describeHeapShortage(ProgramHeap ownHeap) {
-    if (!job.getShards().isEmpty()) {
+    if (!job.getShards().isEmpty() && !job.getReplicated().isUnloaded()) {
       return "";
     }
-    // A job with an outcome has been closed on the workers.
+    // A job with an outcome has been closed on the workers, and an active one has other workers.
     List<ProgramHeap> otherHeaps =
         cluster.getStartedJobs().stream()
             .filter(other -> other.getShards().size() > 0 && !other.hasOutcome())
+            .filter(other -> !other.isUnloaded() && !cluster.getAllocations().isActive(other))
             .filter(other -> other.getGraph().hasProgramHeap())
             .map(other -> other.getGraph().getProgramHeap())
             .toList();
     if (otherHeaps.isEmpty()) {
       return "";
     }
-    for (WorkerInfo worker : membership.getLiveWorkers()) {
+    for (WorkerInfo worker : membership.getLiveWorkers(job.getReplicated())) {
       // A worker never gets a program that does not fit its heap.
       if (otherHeaps.stream().noneMatch(heap -> InstanceHeap.fitsWorker(heap, worker))) {
         continue;
@@ -180,6 +212,8 @@ public final class JobMemory {
                     other.getNumber() < job.getReplicated().getNumber()
                         && !other.getSpec().hasRun()
                         && other.hasStage()
+                        && !other.isSuspended()
+                        && !cluster.getAllocations().isActive(other)
                         && !other.hasOutcome());
   }
 
@@ -192,10 +226,16 @@ public final class JobMemory {
     return requiredBytes > cluster.getPeakWorkerBytes();
   }
 
-  /** Returns whether memory is missing that the cluster has had, or is held by other jobs. */
+  /**
+   * Returns whether the job lacks memory that the cluster has had and its worker limit allows, or
+   * that other jobs hold.
+   */
   public boolean isCapacityReduced() {
-    return cluster.sumPartitionBytes(membership.getUsableWorkers())
-            < cluster.getPeakPartitionBytes()
+    double limitBytes =
+        (double) job.getReplicated().getMaxWorkerCount()
+            * (double) MemoryReserve.getPartitionBytes(cluster.getPeakWorkerBytes());
+    return cluster.sumPartitionBytes(membership.getUsableWorkers(job.getReplicated()))
+            < Math.min(cluster.getPeakPartitionBytes(), (long) limitBytes)
         || isHeldByOtherJobs();
   }
 
@@ -204,7 +244,8 @@ public final class JobMemory {
     hasHadShortage = true;
     shortagesByIncarnation.put(
         worker.getIncarnation(),
-        new Shortage(failure, getSpillCapacityBytes(worker), membership.getLiveCount()));
+        new Shortage(
+            failure, getSpillCapacityBytes(worker), membership.getLiveCount(job.getReplicated())));
   }
 
   public boolean hasShortage(WorkerInfo worker) {
@@ -213,7 +254,7 @@ public final class JobMemory {
 
   /** Makes the next barrier take a checkpoint, after which {@code worker} releases a shard. */
   public void requestRelease(WorkerInfo worker) {
-    releasingWorkers.add(worker);
+    releasingWorkers.put(worker, job.getReplicated().getShardsOf(worker.getIncarnation()));
   }
 
   /** Called at the barrier of a committed checkpoint, which no superstep of this epoch follows. */
@@ -229,22 +270,53 @@ public final class JobMemory {
   public Optional<WorkerInfo> findCheckpointedWorker() {
     return checkpointedEpoch != job.getEpoch() || getOtherJobsBytes() == 0
         ? Optional.empty()
-        : membership.getLiveWorkers().stream()
+        : membership.getLiveWorkers(job.getReplicated()).stream()
             .filter(this::hasShortage)
             .filter(worker -> !job.getReplicated().getShardsOf(worker.getIncarnation()).isEmpty())
             .findFirst();
   }
 
   public Optional<WorkerInfo> findReleasingWorker() {
-    releasingWorkers.removeIf(
-        worker ->
-            !hasShortage(worker)
-                || job.getReplicated().getShardsOf(worker.getIncarnation()).isEmpty());
-    return releasingWorkers.stream().findFirst();
+    releasingWorkers
+        .entrySet()
+        .removeIf(
+            request ->
+                !hasShortage(request.getKey()) || !job.getShards().containsAll(request.getValue()));
+    return releasingWorkers.keySet().stream().findFirst();
   }
 
   public boolean hasHadShortage() {
     return hasHadShortage;
+  }
+
+  /**
+   * Returns how many supersteps' replayed frames every adopter can keep in its free memory. A
+   * replay of one superstep at a time needs only the space of a normal superstep.
+   */
+  public int computeMaxRedoWindow() {
+    ReplicatedJob data = job.getReplicated();
+    if (hasHadShortage || data.getCommittedSuperstep() < 0) {
+      return hasHadShortage ? 1 : Integer.MAX_VALUE;
+    }
+    double frameBytes =
+        (double)
+            data.getHistory()
+                .getRecord(data.getCommittedSuperstep())
+                .getMetrics()
+                .getNetworkBytes();
+    Set<ShardAssignment> recoveringShards = Set.copyOf(data.getRecoveringShards());
+    double windowLength = Integer.MAX_VALUE;
+    for (WorkerInfo worker : membership.getLiveWorkers()) {
+      List<ShardAssignment> shards = data.getShardsOf(worker.getIncarnation());
+      long adoptedBytes =
+          getMemoryBytes(shards.stream().filter(recoveringShards::contains).toList());
+      if (adoptedBytes > 0) {
+        double freeBytes = (double) (worker.getMemoryBytes() - getMemoryBytes(shards));
+        double inputBytes = frameBytes * (double) adoptedBytes / (double) getJobBytes();
+        windowLength = Math.min(windowLength, freeBytes / Math.max(1, inputBytes));
+      }
+    }
+    return Math.max(MIN_REDO_WINDOW_LENGTH, (int) windowLength);
   }
 
   /** Describes the shortage of one of {@code workers}, preferably a full disk. */
@@ -261,6 +333,19 @@ public final class JobMemory {
   /** Makes the next epoch replace {@code shards}, as if they were lost. */
   public void abandonShards(List<ShardAssignment> shards) {
     abandonedShards.addAll(shards);
+  }
+
+  /** Returns the ids of the current epoch's abandoned shards by owner, each of them only once. */
+  public Map<Long, List<Integer>> takeAbandonedShardIds() {
+    Map<Long, List<Integer>> idsByIncarnation = new LinkedHashMap<>();
+    for (ShardAssignment shard : job.getShards()) {
+      if (isAbandoned(shard) && droppedShards.add(shard)) {
+        idsByIncarnation
+            .computeIfAbsent(shard.getIncarnation(), _ -> new ArrayList<>())
+            .add(shard.getId());
+      }
+    }
+    return idsByIncarnation;
   }
 
   public boolean isAbandoned(ShardAssignment shard) {
@@ -287,7 +372,7 @@ public final class JobMemory {
     Shortage shortage = shortagesByIncarnation.remove(worker.getIncarnation());
     long capacityBytes = getSpillCapacityBytes(worker);
     if (shortage == null
-        || membership.getLiveCount() > shortage.workerCount()
+        || membership.getLiveCount(job.getReplicated()) > shortage.workerCount()
         || capacityBytes / 2 > shortage.spillCapacityBytes()) {
       return Optional.empty();
     }

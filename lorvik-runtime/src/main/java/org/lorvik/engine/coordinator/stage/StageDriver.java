@@ -108,7 +108,7 @@ public final class StageDriver {
     this.memory = memory;
     this.failures = failures;
     this.exits = failures.getTaskExits();
-    this.taskMemory = new TaskMemory(membership, memory, job.getReplicated().getStage());
+    this.taskMemory = new TaskMemory(job.getReplicated(), membership, memory);
     this.speeds = new TaskSpeeds(hostSpeeds);
     attempts = new TaskAttempts(context, membership, messages);
     this.requirements = requirements;
@@ -139,7 +139,13 @@ public final class StageDriver {
     isSuspended = true;
   }
 
-  public void advanceStages() {
+  /** Lets the waiting tasks start on workers that the job has just got. */
+  public void handleNewWorkers() {
+    hasNewWork = true;
+  }
+
+  /** {@code startsTasks} is false while the running attempts should be the last ones. */
+  public void advanceStages(boolean startsTasks) {
     if (memory.lacksMemory()) {
       return;
     }
@@ -161,16 +167,18 @@ public final class StageDriver {
         taskIndex -> "ran task %d of stage '%s'".formatted(taskIndex, getStage().getName()))) {
       return;
     }
-    if (hasNewWork && membership.areAllConnected()) {
-      hasNewWork = false;
-      startAttempts();
+    if (startsTasks) {
+      if (hasNewWork && membership.areAllConnected()) {
+        hasNewWork = false;
+        startAttempts();
+      }
+      duplicateSlowTasks();
     }
-    duplicateSlowTasks();
     if (attempts.isEmpty() && !hasNewWork && !waitingTasks.isEmpty()) {
-      if (membership.getUsableWorkers().isEmpty()) {
+      if (membership.getUsableWorkers(job.getReplicated()).isEmpty()) {
         failures.handleError(ErrorCode.INSUFFICIENT_WORKERS, "every live worker is draining");
       } else {
-        failures.handleTaskShortage(taskMemory.describeShortage(), /* lacksDiskSpace= */ false);
+        failures.handleTaskShortage(taskMemory.describeShortage());
       }
     } else if (pauseError != null) {
       failures.handleError(pauseError);
@@ -323,12 +331,13 @@ public final class StageDriver {
 
   private void followPlan(StagePlan plan) {
     LOGGER.info(
-        "job={} stage='{}' task_count={} tasks_ms={} planning_ms={}",
+        "job={} stage='{}' task_count={} tasks_ms={} planning_ms={} {}",
         job.getId(),
         getStage().getName(),
         getStage().getTaskCount(),
         planningStartMillis - stageStartMillis,
-        context.getNowMillis() - planningStartMillis);
+        context.getNowMillis() - planningStartMillis,
+        stragglers.describeDurations());
     isStageFinished = true;
     speeds.endStage();
     if (plan.hasStage()) {
@@ -376,22 +385,14 @@ public final class StageDriver {
   private void handleFailure(WorkerInfo worker, int taskIndex, Failure failure) {
     int failureCount = failureCounts.merge(taskIndex, 1, Integer::sum);
     if (failure.getKind() == Failure.Kind.MEMORY_LIMIT) {
-      handleMemoryShortage(worker, taskIndex, failure);
+      if (failures.handleRefusedTask(
+          failure,
+          () -> taskMemory.excludeWorker(worker) || taskMemory.runTaskAlone(worker, taskIndex))) {
+        enqueueTask(taskIndex);
+      }
     } else {
       failures.handleTaskFailure(
           worker, failure, taskIndex, failureCount, new FailedTask(taskIndex));
-    }
-  }
-
-  private void handleMemoryShortage(WorkerInfo worker, int taskIndex, Failure failure) {
-    if (memory.isHeldByOtherJobs()) {
-      enqueueTask(taskIndex);
-      failures.handleTaskShortage(failure.getMessage(), failure.getIsDiskFull());
-    } else if (!memory.exceedsLargestWorker(failure.getRefusedBytes())
-        && (taskMemory.excludeWorker(worker) || taskMemory.runTaskAlone(worker, taskIndex))) {
-      enqueueTask(taskIndex);
-    } else {
-      failures.handleError(JobError.fromFailure(failure));
     }
   }
 
