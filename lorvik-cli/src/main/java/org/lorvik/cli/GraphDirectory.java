@@ -17,7 +17,7 @@ record GraphDirectory(Storage storage, String location) {
   private static final String MANIFEST_NAME = StoredGraph.GRAPH_NAME + ".manifest";
   private static final String LAYOUTS_NAME = "layouts";
   private static final String LAYOUT_FILE_PATTERN =
-      "(in-edges|(out|in|both)-(combined|counted|plain)(-weighted)?)\\.manifest|.+-[0-9a-f]{16}-.+";
+      "(in-edges|(out|in|both)-(combined|counted|plain)(-weighted|-factored)?)\\.manifest|.+-[0-9a-f]{16}-.+";
 
   /** {@code bytes} includes the layouts. */
   record Summary(
