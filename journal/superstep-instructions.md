@@ -67,6 +67,17 @@ Early delivery moves one export into superstep 0, which these sums omit. With th
 **Both series miss the target of 2.** On 16 workers, a superstep took 350 core-ms instead of 470 to 510. The gain is in the network threads (50 against 105), C2 (70 against 134) and the log (10 against 19).
 The compute threads took 195 in both builds, warm-up included: with 16 subscribers, packing fewer bits costs what the kernel and the program save.
 
+## Against Gemini
+
+A weighted crawl of 100M edges with dense ids, on eight pinned cores of a Xeon with a load average of 50. Seconds for one run each, of a new process's first computation. The answers were not compared.
+
+| | Gemini, 4 processes of 2 threads | Gemini, 1 process of 8 | Lorvik, 4 workers of 2 threads |
+|---|---|---|---|
+| PageRank, 40 iterations | 5.31 | 3.29 | 3.58 |
+| `sssp` | 23.2 | 3.65 | 1.61 |
+
+**PageRank misses 2x Gemini**, and only equals its single process. Gemini's four processes spin while they wait, so the load inflates that column, above all for `sssp`. A series on an idle machine is still needed.
+
 ## A superstep's timeline
 
 Four such workers with 133M edges each, without logs, on the loaded Xeon. A character is about 20 ms, from `perf` samples: `e` encodes and sends, `d` decodes, `c` computes, and `.` is idle.
