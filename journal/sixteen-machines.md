@@ -60,4 +60,17 @@ Four workers were killed about 10 s into the supersteps, and replaced after 20 s
 | Moves | 1 | 2 |
 | All supersteps | 169.4 | 146.1 |
 
-The targets for these stalls are 5, 1.5 and 2 s. The early loss has no checkpoint, and redoes the coldest supersteps.
+The targets for these stalls are 5, 1.5 and 2 s. The early loss has no checkpoint, and redoes the coldest supersteps. The second move followed the later loss.
+
+## Each target
+
+The figures are those of the run above. The rooflines are estimates from its events, for a superstep of 0.6 s. The later changes have run only [on one machine](precopy.md#cold-joiners), where their gain is within the noise.
+
+| Target | Figure | Roofline | Designs |
+|---|---|---|---|
+| A move in 1.5 s | 3.3 s before it, and 4.5 s | 0.5 s for the last round and the keyframes. A cold JVM adds at least 1 s; superstep 1 takes 3.5 to 4.7 s for the same reason | The wait before it is removed by [a window of rounds](precopy.md#cold-joiners). A warm-up is rejected, and a handover in two steps is not built, so **the target is probably still missed** without an AOT cache |
+| A quarter in 5 s | 8.1 s: 1.1 between the kills, 1.5 of reload, 4.3 of redo and the interrupted superstep | Each redone superstep takes a third of its first execution, which is 4.3 s for these ten | The redo is at its roofline, so only a shorter interval helps. A peer checkpoint took 0.7 to 2.3 s, and one every ten supersteps would cost over 10%. **Missed, except soon after a checkpoint**; [the interval stays](failure-domains.md#when-checkpoints-start) |
+| One silent machine in 2 s | 2.4 s: about 0.6 of detection, 0.8 of reload and 0.8 of redo for eight supersteps | 0.6 s, and 0.04 s per redone superstep | Unchanged. Its reload probably lacked standby copies, 10 s after a move. **Missed** |
+| Goodput of 88%, or 7.2 s lost per minute | Not measured. That loss and its move cost about 16 s: 2 of stall, 2.4 of peer checkpoints, 2.5 of a paced upload, 4.5 of the move with its upload, and 5 of slower supersteps | About 8 s: 1.5 of stall, 0.7 of one peer checkpoint, 2.5 of one upload, 1.5 of the move, and a fifteenth of 30 s | [One upload instead of two](checkpoint-after-recovery.md#one-checkpoint-for-a-loss-and-its-move), which also brings the move about 7 s forward. The adopters' 12 small shards sent 30% more bytes, since ghosts are per shard. **Even the roofline misses it**, while HDFS writes six copies of a checkpoint |
+| Goodput of 85% for `cdlp` | Not measured | | |
+| Shares by speed | The median machine is 42% idle | 40% for equal machines, if their times vary by 20% | [Lower thresholds](load-balancing.md#lower-thresholds-for-cheaper-moves) gain nothing in a model |

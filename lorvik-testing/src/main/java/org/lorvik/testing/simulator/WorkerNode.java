@@ -54,6 +54,8 @@ final class WorkerNode implements WorkerNetwork {
   private final ReceivedBlocks receivedBlocks = new ReceivedBlocks();
   private final Map<Long, Set<Integer>> replayShardIdsByEpoch = new HashMap<>();
   private @Nullable ControlConnection connection;
+  private List<ShardAssignment> preparedShards = List.of();
+  private boolean isLoading;
   private int memberIndex;
   private int attemptCount;
   private long term;
@@ -166,7 +168,14 @@ final class WorkerNode implements WorkerNetwork {
     if (message.hasRunTask()) {
       countTask(message.getRunTask());
     }
+    if (message.hasWriteOutput() && isLoading) {
+      cluster.countEvent("output during load");
+    }
+    if (message.hasConfigure() && isPreparedWithReplayShards(message.getConfigure())) {
+      cluster.countEvent("prepared placement with replay shards");
+    }
     if (message.hasPrepareMove()) {
+      preparedShards = message.getPrepareMove().getShardsList();
       cluster.countEvent("advance subscription");
     }
     if (message.hasCopyStates()) {
@@ -275,6 +284,10 @@ final class WorkerNode implements WorkerNetwork {
     if (!message.getPrecopyError().isEmpty() && message.getEpoch() == cluster.log.getLastEpoch()) {
       cluster.countEvent("failed precopy");
     }
+    isLoading =
+        message.hasSynced()
+            ? message.getSynced().getIsLoading()
+            : isLoading && !message.hasLoaded();
     Failure failure = message.getFailure();
     if (failure.getKind() == Failure.Kind.MEMORY_LIMIT && !failure.getUsesReserve()) {
       cluster.exhaustedMembers.add(incarnation);
@@ -373,6 +386,14 @@ final class WorkerNode implements WorkerNetwork {
   @Override
   public void setHeartbeatTimeout(long timeoutMillis) {
     // Every scenario has the default heartbeat timeout.
+  }
+
+  private boolean isPreparedWithReplayShards(Configure configuration) {
+    return configuration.getShardsCount() > preparedShards.size()
+        && configuration.getShardsList().stream()
+            .filter(shard -> !shard.hasReplayEndSuperstep())
+            .toList()
+            .equals(preparedShards);
   }
 
   private void countTask(RunTask task) {

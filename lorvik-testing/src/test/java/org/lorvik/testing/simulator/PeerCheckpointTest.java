@@ -12,13 +12,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.proto.WorkerStatus;
 import org.lorvik.engine.protocol.Scheduler;
 
@@ -110,6 +110,15 @@ class PeerCheckpointTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void recoveryWithoutRedoCompletesDuringTheOutput(long seed) {
+    interruptOutputTwice(seed, /* slowLoadDuration= */ 0);
+  }
+
+  @Test
+  void recoveryWhoseLoadOutlastsTheStartOfTheOutputCompletes() {
+    runSeedsUntil("output during load", seed -> interruptOutputTwice(seed, 30 * EventQueue.SECOND));
+  }
+
+  private static Map<String, Integer> interruptOutputTwice(long seed, long slowLoadDuration) {
     Consumer<Cluster> faults =
         cluster -> {
           // The drain of a paused job takes a checkpoint of the last superstep.
@@ -129,6 +138,9 @@ class PeerCheckpointTest {
               "move",
               () -> {
                 IntStream.range(0, WORKER_COUNT).forEach(_ -> cluster.addWorker());
+                for (WorkerNode worker : cluster.workers) {
+                  worker.process.slowExecutor(Scheduler.ExecutorKind.CONCURRENT, slowLoadDuration);
+                }
                 runAfterEvent(
                     cluster,
                     "WRITING_OUTPUT",
@@ -140,9 +152,11 @@ class PeerCheckpointTest {
                             .killProcess());
               });
         };
-    assertThat(runJob(seed, /* minWorkers= */ WORKER_COUNT, faults))
+    Map<String, Integer> counts = runJob(seed, /* minWorkers= */ WORKER_COUNT, faults);
+    assertThat(counts)
         .containsKeys(RECOVERY, "full checkpoint")
         .hasEntrySatisfying("completed recovery", count -> assertThat(count).isGreaterThan(1));
+    return counts;
   }
 
   @ParameterizedTest
@@ -185,10 +199,9 @@ class PeerCheckpointTest {
         .doesNotContainKey(ROLLBACK);
   }
 
-  /** With these seeds the recovery has the drain's shards, and replay shards in addition. */
-  @ParameterizedTest
-  @ValueSource(longs = {59, 63})
-  void lossesBeyondTheParityDuringPreparedDrainEvictNoSurvivor(long seed) {
+  /** Only few seeds give the recovery the drain's shards, and replay shards in addition. */
+  @Test
+  void lossesBeyondTheParityDuringPreparedDrainEvictNoSurvivor() {
     Consumer<Cluster> faults =
         cluster -> {
           cluster.storage.errorInjector =
@@ -200,7 +213,7 @@ class PeerCheckpointTest {
           killWorkers(cluster, 3);
           runAfterEvent(cluster, "completed recovery", () -> killDuringDrain(cluster));
         };
-    runJob(seed, faults);
+    runSeedsUntil("prepared placement with replay shards", seed -> runJob(seed, faults));
   }
 
   @Test
@@ -279,6 +292,14 @@ class PeerCheckpointTest {
             });
     assertThat(result.eventCounts).containsKeys(CHECKPOINT, "COMPLETED");
     return result.eventCounts;
+  }
+
+  /** Runs seeds until one has {@code eventName}. A fixed seed misses it after most changes. */
+  private static void runSeedsUntil(String eventName, LongFunction<Map<String, Integer>> runSeed) {
+    assertThat(
+            LongStream.range(0, 1000).anyMatch(seed -> runSeed.apply(seed).containsKey(eventName)))
+        .as("a seed has the event '%s'", eventName)
+        .isTrue();
   }
 
   private static void interruptRecovery(Cluster cluster, int lossCount) {

@@ -117,6 +117,8 @@ public final class ActiveJob {
   private void requestState(StateChanged state) {
     if (state.getState() != JobState.PAUSED) {
       concealedReason = isStateFixed || stall.isPresent() ? state.getReason() : "";
+    } else if (!isStateFixed && state.getErrorCode() != requestedState.getErrorCode()) {
+      concealedReason = "";
     }
     if (!isStateFixed) {
       requestedState = state;
