@@ -76,3 +76,14 @@ A second comparison on that machine had no declared domains, and the new estimat
 | Its supersteps without logs, warm | 1.43 to 1.90 s | 1.75 to 2.11 s |
 
 **A first job misses the target of 10%.** It still takes one checkpoint, which costs 200 to 260 ms in a new process. The second build's unlogged supersteps are slower too, which none of these changes touches, and which flatters its ratios.
+
+## 128 workers
+
+128 small local workers in four declared domains ran PageRank on 40M edges in 4,096 partitions, with a peer checkpoint every four or five supersteps. The machine was overloaded and the supersteps were paced, so no time was measured.
+Each case ran once, and its output had the bytes of a job on two workers.
+
+| Loss, with the disks | Result |
+|---|---|
+| One domain of 32, replaced one by one after five minutes | One epoch, restored from peers by all 96 survivors. One move then gave each replacement one shard |
+| Two workers of each domain, which needs the parity | Restored from peers |
+| One silent domain, with a network namespace and TLS for each worker, at the lowest CPU priority | All 32 were evicted within 0.3 s of each other. Before that, the starved workers' links had timed out, which evicted 69 of them. The recovery started from storage |
