@@ -212,7 +212,7 @@ components:
 
     # Requests. Each schema has the name and the fields of a message in job.proto.
     JobSpec:
-      description: Has exactly one of generate, import_graph and run. Locations are absolute paths or URIs.
+      description: Has exactly one of generate, import_graph, contract_graph, update_graph, export_graph and run. Locations are absolute paths or URIs.
       type: object
       required: [submission_key, output_location]
       properties:
@@ -224,6 +224,9 @@ components:
         generate: {$ref: "#/components/schemas/GenerateSpec"}
         import_graph: {$ref: "#/components/schemas/InputSpec"}
         run: {$ref: "#/components/schemas/RunSpec"}
+        contract_graph: {$ref: "#/components/schemas/ContractSpec"}
+        update_graph: {$ref: "#/components/schemas/UpdateSpec"}
+        export_graph: {$ref: "#/components/schemas/ExportSpec"}
     GenerateSpec:
       type: object
       required: [model, vertex_count]
@@ -247,10 +250,36 @@ components:
         location: {type: string}
         vertex_file_location: {type: string}
         undirected: {type: boolean}
+        reverse: {type: boolean}
         partition_count: {type: integer, description: "0 selects a default for the size of the graph"}
         options: {$ref: "#/components/schemas/StringMap", description: "Options of the input format"}
         vertex_order: {type: string, enum: [VERTEX_ORDER_AUTO, VERTEX_ORDER_ID, VERTEX_ORDER_CLUSTERED]}
         min_clustered_edge_count: {type: integer, format: int64, description: "For tests"}
+    ContractSpec:
+      description: Has exactly one of by and mapping.
+      type: object
+      required: [location]
+      properties:
+        location: {type: string, description: "A stored graph"}
+        by: {type: string, description: "host or domain"}
+        mapping: {$ref: "#/components/schemas/TableSpec"}
+        partition_count: {type: integer, description: "0 selects a default for the size of the result"}
+        vertex_order: {type: string, enum: [VERTEX_ORDER_AUTO, VERTEX_ORDER_ID, VERTEX_ORDER_CLUSTERED]}
+    UpdateSpec:
+      description: Has add_edges, remove_edges or both.
+      type: object
+      required: [location]
+      properties:
+        location: {type: string, description: "A stored graph"}
+        add_edges: {$ref: "#/components/schemas/TableSpec"}
+        remove_edges: {$ref: "#/components/schemas/TableSpec"}
+        options: {$ref: "#/components/schemas/StringMap", description: "drop_self_loops, drop_duplicate_edges and duplicate_weight"}
+    ExportSpec:
+      type: object
+      required: [location]
+      properties:
+        location: {type: string, description: "A stored graph"}
+        output_format: {type: string, description: "tsv (default), csv or parquet"}
     ProgramSpec:
       type: object
       required: [class_name]
@@ -261,7 +290,9 @@ components:
         seed: {type: integer, format: int64}
         source_file: {$ref: "#/components/schemas/TableSpec"}
         skip_missing_sources: {type: boolean}
-        full_precision: {type: boolean, description: "Ignore the precision that channels declare, which gives the bytes of earlier releases"}
+        full_precision: {type: boolean, description: "Ignore the precision that channels declare, and use no factored layout, which gives the bytes of earlier releases"}
+        hashes_single_sends: {type: boolean, description: "Internal. Compute digests as releases up to 83b555b did."}
+        source_topics: {type: array, items: {type: string}, description: "Internal. A job that sets it is refused, because its topics are those of source_file."}
         iterations: {type: integer, description: "The parameter iterations of a program that reads it, and the superstep limit of any other"}
         vertex_values: {$ref: "#/components/schemas/TableSpec"}
     TableSpec:
@@ -306,7 +337,7 @@ components:
         spill_wait_ms: {type: integer, format: int64, description: "The time that the slowest workers waited for that data"}
         superstep: {type: integer, description: "The last completed superstep, or -1"}
         checkpoint_superstep: {type: [integer, "null"]}
-        action: {type: string, enum: [run, import, generate]}
+        action: {type: string, enum: [run, import, generate, contract, update, export]}
         program: {type: [string, "null"]}
         parameters: {$ref: "#/components/schemas/StringMap"}
         input: {type: [string, "null"]}

@@ -11,8 +11,10 @@ import org.lorvik.api.BatchProgram;
 import org.lorvik.api.DoubleAggregator;
 import org.lorvik.api.DoubleChannel;
 import org.lorvik.api.DoubleProperty;
+import org.lorvik.api.DoubleVectorChannel;
 import org.lorvik.api.LongChannel;
 import org.lorvik.api.LongProperty;
+import org.lorvik.api.VectorWidths;
 import org.lorvik.api.Vertex;
 import org.lorvik.api.VertexBatch;
 import org.lorvik.engine.memory.NativeMemory;
@@ -25,13 +27,16 @@ import org.lorvik.engine.program.Reducer;
 final class BatchCursor implements VertexBatch {
   /** One thread's arrays for the messages of a batch. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Scratch(int[] outDegrees, long[] bits, long[] digestInputs) {
+  record Scratch(int[] outDegrees, long[] bits) {
     Scratch() {
-      this(new int[MAX_VERTEX_COUNT], new long[MAX_VERTEX_COUNT], new long[MAX_VERTEX_COUNT]);
+      this(new int[MAX_VERTEX_COUNT], new long[MAX_VERTEX_COUNT]);
     }
   }
 
+  private static final long INFINITY_BITS = Double.doubleToLongBits(Double.POSITIVE_INFINITY);
+
   private final VertexCursor cursor;
+  private final boolean hashesSingleSends;
   private final Partition partition;
   private final long outDegrees;
   private final Scratch scratch;
@@ -39,7 +44,9 @@ final class BatchCursor implements VertexBatch {
   // 0 after the last batch, so that a batch that the program has kept accesses no memory.
   private int vertexCount;
 
-  BatchCursor(VertexCursor cursor, Partition partition, Scratch scratch) {
+  BatchCursor(
+      VertexCursor cursor, Partition partition, Scratch scratch, boolean hashesSingleSends) {
+    this.hashesSingleSends = hashesSingleSends;
     this.cursor = cursor;
     this.partition = partition;
     this.outDegrees = partition.getTopology().getVertices().getOutDegreesAddress();
@@ -120,12 +127,15 @@ final class BatchCursor implements VertexBatch {
   }
 
   @Override
+  public void readCombinedMessages(DoubleVectorChannel channel, double[][] target) {
+    ((VectorReader) cursor.getReader(channel.index()))
+        .readVectors(firstVertex, vertexCount, scratch.bits(), target);
+  }
+
+  @Override
   public void sendToNeighbors(DoubleChannel channel, double[] values) {
-    long[] bits = scratch.bits();
-    for (int index = 0; index < vertexCount; index++) {
-      bits[index] = Double.doubleToLongBits(values[index]);
-    }
-    if (!trySendColumn(channel.index())) {
+    // Only the calls per vertex canonicalize a NaN.
+    if (!tryCopyBits(values, scratch.bits(), vertexCount) || !trySendColumn(channel.index())) {
       VertexBatch.super.sendToNeighbors(channel, values);
     }
   }
@@ -134,6 +144,18 @@ final class BatchCursor implements VertexBatch {
   public void sendToNeighbors(LongChannel channel, long[] values) {
     System.arraycopy(values, 0, scratch.bits(), 0, vertexCount);
     if (!trySendColumn(channel.index())) {
+      VertexBatch.super.sendToNeighbors(channel, values);
+    }
+  }
+
+  @Override
+  public void sendToNeighbors(DoubleVectorChannel channel, double[][] values) {
+    VectorWidths.checkLength(
+        values.length, ((VectorReader) cursor.getReader(channel.index())).wordCount);
+    readOutDegrees(scratch.outDegrees());
+    if (!cursor
+        .getWriter(channel.index())
+        .trySendVectors(firstVertex, vertexCount, scratch.outDegrees(), values)) {
       VertexBatch.super.sendToNeighbors(channel, values);
     }
   }
@@ -151,7 +173,23 @@ final class BatchCursor implements VertexBatch {
     cursor.contributions[aggregator.index()] = Double.doubleToRawLongBits(sum);
   }
 
+  /**
+   * Returns false if a value is NaN. The JIT compiler vectorizes this loop, which has no branch.
+   */
+  private static boolean tryCopyBits(double[] values, long[] target, int count) {
+    long signBits = 0;
+    for (int index = 0; index < count; index++) {
+      long bits = Double.doubleToRawLongBits(values[index]);
+      target[index] = bits;
+      signBits |= INFINITY_BITS - (bits & Long.MAX_VALUE);
+    }
+    return signBits >= 0;
+  }
+
   private boolean trySendColumn(int channel) {
+    if (hashesSingleSends) {
+      return false;
+    }
     readOutDegrees(scratch.outDegrees());
     return cursor.getWriter(channel).trySendColumn(firstVertex, vertexCount, scratch);
   }

@@ -32,16 +32,7 @@ public final class SectionTable {
   private final Map<SectionKind, SectionColumn> columnsByKind = new EnumMap<>(SectionKind.class);
   private final Set<SectionKind> loadedKinds = new ConcurrentSkipListSet<>();
 
-  public SectionTable(Storage storage, String dataDirectory, List<SectionColumn> columns) {
-    this(
-        storage,
-        storage::readImmutableRange,
-        BufferManager.getProcessManager(),
-        dataDirectory,
-        columns);
-  }
-
-  SectionTable(
+  public SectionTable(
       Storage storage,
       SectionSource sections,
       BufferManager bufferManager,
@@ -79,7 +70,7 @@ public final class SectionTable {
   }
 
   public int getVertexCount(int partition) {
-    return getElementCount(getPartitionIdKind(), partition);
+    return getElementCount(SectionKind.DEGREES, partition);
   }
 
   /** Returns each partition's first dense index, followed by the vertex count. */
@@ -108,7 +99,7 @@ public final class SectionTable {
   }
 
   StringDictionary openDictionary(List<StringFile> files) {
-    return new StringDictionary(storage, dataDirectory, files);
+    return new StringDictionary(bufferManager, storage, dataDirectory, files);
   }
 
   boolean isRemote() {

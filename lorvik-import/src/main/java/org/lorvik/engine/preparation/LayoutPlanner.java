@@ -23,6 +23,7 @@ import org.lorvik.engine.preparation.table.JoinedTable;
 import org.lorvik.engine.preparation.table.TableInputStage;
 import org.lorvik.engine.preparation.task.Manifests;
 import org.lorvik.engine.preparation.task.NextStep;
+import org.lorvik.engine.preparation.task.PreparationTask;
 import org.lorvik.engine.preparation.task.TaskBounds;
 import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GraphDescriptor;
@@ -41,21 +42,24 @@ import org.lorvik.storage.StorageOutput;
 
 /** Checks a graph against a program's requirements, and plans the next missing layout. */
 final class LayoutPlanner {
+  private final PreparationTask planner;
   private final TaskContext context;
   private final GraphDescriptor.Builder descriptor;
   private final StoredGraph graph;
   // Such a layout is another user's, so this job builds its own and replaces nothing.
   private boolean hasUnreadableLayout;
 
-  private LayoutPlanner(TaskContext context, GraphDescriptor descriptor) throws IOException {
-    this.context = context;
+  private LayoutPlanner(PreparationTask planner, GraphDescriptor descriptor) throws IOException {
+    this.planner = planner;
+    context = planner.getContext();
     this.descriptor = descriptor.toBuilder();
-    graph = StoredGraph.open(context.storage(), descriptor.toByteString());
+    graph = planner.openGraph(descriptor);
   }
 
   /** Returns the first stage of a missing layout, or the prepared graph. */
-  static NextStep planLayouts(TaskContext context, GraphDescriptor descriptor) throws IOException {
-    return new LayoutPlanner(context, descriptor).planNextLayout();
+  static NextStep planLayouts(PreparationTask planner, GraphDescriptor descriptor)
+      throws IOException {
+    return new LayoutPlanner(planner, descriptor).planNextLayout();
   }
 
   private NextStep planNextLayout() throws IOException {
@@ -69,32 +73,34 @@ final class LayoutPlanner {
         return TableInputStage.planStage(table, graph, descriptor.build());
       }
     }
+    boolean needsReversal =
+        planner.getInput().getReverse() && !graph.isUndirected() && !descriptor.getReversed();
     boolean needsInEdges =
-        Stream.concat(
-                requirements.getLayoutsList().stream()
-                    .filter(
-                        key ->
-                            !(PartitionEdges.isMirrored(key)
-                                && requirements.getHasOnlyLabelModes())),
-                requirements.getEdgeListsList().stream())
-            .anyMatch(key -> graph.normalizeKey(key).getDirection() != EdgeDirection.OUT);
+        needsReversal
+            || Stream.concat(
+                    requirements.getLayoutsList().stream()
+                        .filter(
+                            key ->
+                                !(PartitionEdges.isMirrored(key)
+                                    && requirements.getHasOnlyLabelModes())),
+                    requirements.getEdgeListsList().stream())
+                .anyMatch(key -> graph.normalizeKey(key).getDirection() != EdgeDirection.OUT);
     if (needsInEdges && !findManifest(StoredGraph.IN_EDGES_NAME)) {
       return planStage(
           PreparationPhase.TRANSPOSE_EDGES,
           StoredGraph.IN_EDGES_NAME,
           LayoutKey.getDefaultInstance());
     }
+    if (needsReversal) {
+      return planLayouts(planner, descriptor.setReversed(true).build());
+    }
     for (LayoutKey requiredKey : requirements.getLayoutsList()) {
       LayoutKey key = graph.normalizeKey(requiredKey);
-      if (!findManifest(StoredGraph.getLayoutName(key))) {
-        return planStage(
-            key.getCounted() ? PreparationPhase.FIND_HUBS : PreparationPhase.BUILD_EXPORTS,
-            StoredGraph.getLayoutName(key),
-            key);
+      if (!findManifest(graph.getStoredLayoutName(key))) {
+        return planStage(PreparationPhase.BUILD_EXPORTS, graph.getStoredLayoutName(key), key);
       }
     }
-    PreparedGraph preparedGraph =
-        PreparedGraphs.describeGraph(context, descriptor.build().toByteString());
+    PreparedGraph preparedGraph = PreparedGraphs.describeGraph(planner, descriptor.build());
     return new NextStep.Finish(StagePlan.newBuilder().setGraph(preparedGraph).build());
   }
 
@@ -205,8 +211,7 @@ final class LayoutPlanner {
             .setDestination(destination)
             .setLayoutKey(key);
     // The descriptor may have gained the in-edges of an earlier job.
-    StoredGraph currentGraph =
-        StoredGraph.open(context.storage(), descriptor.build().toByteString());
+    StoredGraph currentGraph = planner.openGraph(descriptor.build());
     long[] firstIndexes = graph.getFirstVertexIndexes();
     return TaskBounds.assignTasks(
         context,

@@ -15,6 +15,7 @@ import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.StageRunner;
 import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.proto.GenerateSpec;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.GraphRequirements;
@@ -44,12 +45,13 @@ final class TestCluster implements StageRunner {
                       .setDirectionValue(index / 4)
                       .setCombined(index % 2 == 0)
                       .setWeighted(index % 4 < 2)
+                      .setFactored(index == 4 || index == 6)
                       .build())
           .toList();
 
   final InMemoryStorage files = new InMemoryStorage();
   Storage storage = files;
-  StageRunner runner = new GraphPreparation();
+  StageRunner runner = new GraphPreparation(new BufferManager());
   StageListener stageListener = _ -> {};
   int threadCount = 4;
   long taskMemoryBytes = 64 << 20;
@@ -191,8 +193,7 @@ final class TestCluster implements StageRunner {
     return runner.planNextStage(context, stage, results);
   }
 
-  private StagePlan runJob(JobSpec.Builder spec, GraphRequirements requirements)
-      throws IOException {
+  StagePlan runJob(JobSpec.Builder spec, GraphRequirements requirements) throws IOException {
     return new SequentialStageDriver(this, Runnable::run)
         .runStages(createContext(spec, requirements, taskMemoryBytes));
   }

@@ -17,8 +17,8 @@ import org.lorvik.engine.memory.MemoryArbiter.Shortage;
  *
  * <p>An allocation or pin that finds no free memory evicts on its own thread, or waits for other
  * {@link WorkingSet}s. It throws {@link MemoryLimitException} if the pinned buffers alone exceed
- * the limit or the disk is full, and {@link DamagedBufferException} if a copy is damaged. The lock
- * is never held during I/O.
+ * the limit or its {@link DiskRetryPolicy} does not wait for a full disk, and {@link
+ * DamagedBufferException} if a copy is damaged. The lock is never held during I/O.
  */
 public final class BufferManager {
   /**
@@ -105,6 +105,11 @@ public final class BufferManager {
     arbiter.reserveListener = listener;
   }
 
+  /** Sets the policy of later requests for which the disk has no space, even in its reserve. */
+  public void setDiskRetryPolicy(DiskRetryPolicy policy) {
+    arbiter.diskRetryPolicy = policy;
+  }
+
   /** Returns whether some buffer is only on disk. It takes no lock. */
   public boolean hasEvictedBuffers() {
     return store.hasEvictedBlocks();
@@ -117,8 +122,13 @@ public final class BufferManager {
 
   /** Returns whether a quarter of the limit is free, so that an optional index evicts nothing. */
   public boolean hasSpareMemory() {
+    return getUsedBytes() < getLimitBytes() / 4 * 3;
+  }
+
+  /** Returns the size of all buffers, resident or not. */
+  public long getUsedBytes() {
     try (var _ = lock.acquireLock()) {
-      return store.getUsedBytes() < getLimitBytes() / 4 * 3;
+      return store.getUsedBytes();
     }
   }
 
@@ -151,6 +161,13 @@ public final class BufferManager {
   /** Returns a long-lived, uninitialized buffer with one pin. */
   public NativeBuffer allocateBuffer(long size) {
     return createBuffer(size, /* isReusable= */ false);
+  }
+
+  /** Like {@link #allocateBuffer}, for {@code count} longs that equal {@code value}. */
+  public NativeBuffer allocateLongs(int count, long value) {
+    NativeBuffer buffer = allocateBuffer((long) count * Long.BYTES);
+    NativeMemory.fillLongs(buffer.getAddress(), count, value);
+    return buffer;
   }
 
   /** Like {@link #allocateBuffer}, for a short-lived buffer whose memory is reused after it. */
@@ -293,10 +310,11 @@ public final class BufferManager {
     }
   }
 
-  long sumCapacities(Pinnable memory) {
+  /** Returns the memory that {@code members} take while they are resident. */
+  public long sumCapacities(List<Pinnable> members) {
     long[] sum = {0};
     try (var _ = lock.acquireLock()) {
-      memory.forEachBlock(block -> sum[0] += block.capacity);
+      members.forEach(member -> member.forEachBlock(block -> sum[0] += block.capacity));
     }
     return sum[0];
   }

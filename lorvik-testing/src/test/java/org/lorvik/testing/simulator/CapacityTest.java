@@ -6,6 +6,7 @@ import static org.lorvik.testing.simulator.EventQueue.SECOND;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.coordinator.Coordinator;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.DiskFullException;
+import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.MemoryLimitException;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobStatus;
@@ -215,6 +217,37 @@ class CapacityTest {
         .containsEntry("RESET_WORKER", shortWorkerCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0, 0", "1, 3000, 1", "2, 3000, 0"})
+  void workerThatWaitsForDiskSpaceIsResetOnlyIfOthersCanContinue(
+      int waitingWorkerCount, long waitMillis, int expectedResetCount) {
+    Failure.Builder failure = Failures.classifyFailure(createDiskError()).toBuilder();
+    Cluster result =
+        runScript(
+            createScenario(2, JOB),
+            cluster -> {
+              cluster.countEvent(Fault.FAIL_ALLOCATION.name());
+              cluster.setSpillCapacity(AMPLE_BYTES);
+              for (int step = 0; step < 2; step++) {
+                long reportedMillis = step * waitMillis;
+                runAtSuperstep(
+                    cluster,
+                    4 + step,
+                    () ->
+                        cluster
+                            .workers
+                            .subList(0, waitingWorkerCount)
+                            .forEach(
+                                worker ->
+                                    reportFailure(
+                                        worker, 1, failure.setDiskWaitMs(reportedMillis))));
+              }
+            });
+    assertThat(result.getEventCount("RESET_WORKER")).isEqualTo(expectedResetCount);
+    assertThat(result.eventCounts.containsKey(MEMORY_PAUSE)).isEqualTo(waitingWorkerCount == 2);
+    assertThat(result.eventCounts).containsKey("COMPLETED");
+  }
+
   @Test
   void jobPausesWhileEveryDiskRefusesWritesAndResumesWithoutAnEvent() {
     Cluster result =
@@ -368,6 +401,28 @@ class CapacityTest {
               scheduleWorkerLoss(cluster);
             });
     assertThat(result.eventCounts).containsKey("FAILED");
+  }
+
+  @Test
+  void workingSetThatIsRefusedTwiceIsNotTriedOnEveryWorker() {
+    AtomicLong firstVertexId = new AtomicLong(-1);
+    Cluster result =
+        runScript(
+            createScenario(6, JOB),
+            cluster -> {
+              cluster.expectedFailureReason = "working set";
+              cluster.computeListener =
+                  call -> {
+                    if (call.superstep() == 4
+                        && call.vertexId()
+                            == firstVertexId.updateAndGet(id -> id < 0 ? call.vertexId() : id)) {
+                      cluster.countEvent(REFUSAL);
+                      throw new MemoryLimitException("not enough memory: working set", 1);
+                    }
+                  };
+            });
+    // The first attempt takes two refusals, and each of the other two takes one.
+    assertThat(result.eventCounts).containsKey(MEMORY_FAILURE).containsEntry(REFUSAL, 4);
   }
 
   @Test

@@ -17,6 +17,7 @@ import org.lorvik.formats.input.listing.InputLister;
 import org.lorvik.formats.input.listing.InputListing;
 import org.lorvik.formats.input.parquet.ParquetVertexRows;
 import org.lorvik.formats.input.schema.VertexTable;
+import org.lorvik.formats.input.schema.VertexTable.ValueColumn;
 import org.lorvik.formats.input.summary.InputReading;
 import org.lorvik.formats.input.text.TextVertexRows;
 import org.lorvik.storage.Storage;
@@ -28,13 +29,19 @@ import org.lorvik.storage.Storage;
  * @param idType the graph's id type
  * @param valueColumns the columns to read besides the id
  * @param requiresNonNegativeValues whether negative, infinite and NaN values are errors
+ * @param topics null to ignore a topic column
  */
 public record VertexTableInput(
-    IdType idType, List<ValueColumn> valueColumns, boolean requiresNonNegativeValues)
+    IdType idType,
+    List<ValueColumn> valueColumns,
+    boolean requiresNonNegativeValues,
+    @Nullable Topics topics)
     implements VertexTable {
   private static final Map<String, String> OWN_OPTION_PATTERNS =
       Map.of(
           "id_column",
+          ".+",
+          "topic_column",
           ".+",
           "value_columns",
           "[^,]+(,[^,]+)*",
@@ -55,6 +62,11 @@ public record VertexTableInput(
           "quotes",
           "skip_lines",
           "trim");
+
+  public VertexTableInput(
+      IdType idType, List<ValueColumn> valueColumns, boolean requiresNonNegativeValues) {
+    this(idType, valueColumns, requiresNonNegativeValues, null);
+  }
 
   /** Returns splits of about {@code targetBytes}. docs/vertex-values.md lists the options. */
   public List<InputSplit> planSplits(

@@ -28,11 +28,14 @@ public final class TextVertexRows {
       "; set the option decimal_separator, and remove any thousands separators";
 
   private final VertexTable table;
+  private final InputFile file;
   private final VertexColumns columns;
   private final LineBuffer lines;
   private final FieldScanner fields;
   private final NumberParser numbers;
   private final TextIds ids;
+  private final @Nullable TextIds texts;
+  private final StringId textValue = new StringId();
   private final IntegerIds integers = new IntegerIds(new InputOptions(Map.of()));
   private final StringId stringId = new StringId();
   private final DelimiterCheck delimiterCheck;
@@ -44,15 +47,20 @@ public final class TextVertexRows {
   private TextVertexRows(VertexTable table, InputFile file, TextLayout layout, LineBuffer lines) {
     InputOptions options = file.options;
     this.table = table;
+    this.file = file;
     this.lines = lines;
     columns = VertexColumns.resolve(table, file, layout.header);
     fields = new FieldScanner(lines, layout, options);
     delimiterCheck = new DelimiterCheck(file, layout);
     numbers = new NumberParser(lines, options, layout.delimiter);
     ids = new TextIds(options, layout, lines, numbers, columns.id());
+    texts =
+        table.hasTextColumn()
+            ? new TextIds(options, layout, lines, numbers, columns.values().getFirst())
+            : null;
     fieldStarts = new int[columns.getMaxIndex() + 1];
     fieldEnds = new int[fieldStarts.length];
-    valueBits = table.createValueBits();
+    valueBits = table.createValueBits(columns.hasTopic());
     maxFieldCount = layout.maxFieldCount;
   }
 
@@ -60,7 +68,7 @@ public final class TextVertexRows {
   public static @Nullable InputReading readRange(
       VertexTable table, InputFile file, long startOffset, long endOffset, VertexTable.RowSink sink)
       throws IOException {
-    JobOutputFiles.presetOptions(file, requiresValues(table, file));
+    JobOutputFiles.presetOptions(file, requiresValues(table, file), table.hasTextColumn());
     TextLayout layout = detectLayout(table, file);
     try (LineBuffer lines = new LineBuffer(file, startOffset, endOffset)) {
       TextVertexRows rows = new TextVertexRows(table, file, layout, lines);
@@ -90,6 +98,9 @@ public final class TextVertexRows {
           delimiterCheck.checkLine(lines.getLineText());
         }
         if (findFields()) {
+          if (!hasRows) {
+            table.startRows(file, columns.hasTopic());
+          }
           readRow(sink);
           hasRows = true;
         }
@@ -144,7 +155,7 @@ public final class TextVertexRows {
       layout.maxFieldCount =
           file.options.hasValue(values.isEmpty() ? "id_column" : "value_columns")
               ? Integer.MAX_VALUE
-              : 1 + values.size();
+              : Math.max(layout.minFieldCount, 1 + values.size());
     }
     TableDetector.checkSingleColumn(file, layout, describeColumnOptions(table));
     layout.idStyles = IdStyle.detectStyles(file.options, sample, layout);
@@ -158,6 +169,9 @@ public final class TextVertexRows {
   }
 
   private static boolean requiresValues(VertexTable table, InputFile file) {
+    if (table.topics() != null && !file.options.getValue("topic_column").matches("|none")) {
+      return true;
+    }
     return table.hasOptionalColumn()
         ? !file.options.getValue("value_columns").matches("|none")
         : !table.valueColumns().isEmpty();
@@ -191,10 +205,27 @@ public final class TextVertexRows {
   private void readRow(VertexTable.RowSink sink) throws IOException {
     int id = columns.id();
     checkNotEmpty(id);
-    for (int column = 0; column < columns.values().size(); column++) {
+    if (texts != null) {
+      int field = columns.values().getFirst();
+      checkNotEmpty(field);
+      texts.setString(textValue, fieldStarts[field], fieldEnds[field]);
+      sink.setText(textValue);
+    }
+    for (int column = 0; texts == null && column < columns.values().size(); column++) {
       valueBits[column] =
           table.checkValue(
               column, parseValue(table.valueColumns().get(column), columns.values().get(column)));
+    }
+    if (columns.hasTopic()) {
+      int topic = columns.topic();
+      checkNotEmpty(topic);
+      table.setTopic(
+          valueBits,
+          new String(
+              lines.bytes,
+              fieldStarts[topic],
+              fieldEnds[topic] - fieldStarts[topic],
+              StandardCharsets.UTF_8));
     }
     if (table.idType() == IdType.STRING) {
       ids.setString(stringId, fieldStarts[id], fieldEnds[id]);

@@ -3,11 +3,13 @@ package org.lorvik.engine.preparation.adjacency;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.preparation.ids.ChunkReader;
 import org.lorvik.engine.preparation.ids.IdBitmap;
 import org.lorvik.engine.preparation.layout.ExportWriter;
+import org.lorvik.engine.preparation.layout.HubSampler;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.preparation.task.DropSummary;
 import org.lorvik.engine.preparation.task.EdgeFilter;
@@ -53,20 +55,28 @@ public final class AdjacencyStage implements PreparationStage {
         GeneratedAdjacencyStage.writeIds(
             task, task.getFirstDenseIds(task.getStringIdCount()), writer);
       }
+      sorter.startPartition();
       if (state.getInputChunksCount() > 0) {
-        readChunks(task, firstIndexes, sorter);
+        readChunks(task, sorter);
       } else {
         readRuns(task, firstIndexes, sorter);
       }
+      sorter.finishPartitions(Long.MAX_VALUE);
       PreparationResult.Builder result =
-          DropSummary.addCounts(writer.commitFile(), filter.getCounts());
-      return (exports == null ? result : result.mergeFrom(exports.commitFiles())).build();
+          exports == null
+              ? writer.commitFile()
+              : task.commitFiles(writer::commitFile, exports::commitFiles);
+      return DropSummary.addCounts(result, filter.getCounts()).build();
     }
   }
 
   @Override
   public NextStep finishStage(PreparationTask planner, PreparationResult results)
       throws IOException {
+    Optional<NextStep> repetition = HubSampler.planRepetition(planner, results);
+    if (repetition.isPresent()) {
+      return repetition.get();
+    }
     PreparationState.Builder state = planner.getState().toBuilder();
     if (!state.hasGraph()) {
       DroppedInput.Builder routed =
@@ -82,12 +92,9 @@ public final class AdjacencyStage implements PreparationStage {
             .collect(Collectors.partitioningBy(column -> column.getKind() == SectionKind.EXPORTS));
     NextStep next =
         Manifests.publishManifest(
-            new PreparationTask(
-                planner.getContext(), state.build(), PreparationTask.PLANNING_INDEX),
-            columns.getOrDefault(false, List.of()));
+            planner.createPlanner(state.build()), columns.getOrDefault(false, List.of()));
     return hasExports(planner.getState()) && next instanceof NextStep.PlanLayouts(var graph)
-        ? FusedExports.planRows(
-            planner, graph, columns.getOrDefault(true, List.of()), results.getEdgeRunsList())
+        ? FusedExports.planRows(planner, graph, columns.getOrDefault(true, List.of()), results)
         : next;
   }
 
@@ -96,15 +103,12 @@ public final class AdjacencyStage implements PreparationStage {
   }
 
   /** Reads the chunks that the {@code ChunkStage} task with the same partitions wrote. */
-  private static void readChunks(PreparationTask task, long[] firstIndexes, AdjacencySorter sorter)
-      throws IOException {
-    PartitionSplitter splitter = new PartitionSplitter(task, firstIndexes, sorter);
+  private static void readChunks(PreparationTask task, AdjacencySorter sorter) throws IOException {
     ChunkReader.scanChunks(
         task,
         countChunksBefore(task.getState(), task.getTaskIndex()),
         countChunksBefore(task.getState(), task.getTaskIndex() + 1),
-        splitter);
-    splitter.finishPartitions(Long.MAX_VALUE);
+        sorter);
   }
 
   private static int countChunksBefore(PreparationState state, int taskIndex) {
@@ -119,20 +123,18 @@ public final class AdjacencyStage implements PreparationStage {
     PreparationState state = task.getState();
     long[] firstKeys = state.getSmallIdLimit() > 0 ? task.getFirstVertexIds() : firstIndexes;
     try (ShuffleReader reader = task.openRuns(state.getEdgeRunsList(), firstKeys);
-        IdBitmap smallIds = new IdBitmap()) {
+        IdBitmap smallIds = new IdBitmap(task.getBufferManager())) {
       smallIds.readWords(task, 0, state.getSmallIdLimit());
       smallIds.numberIds();
       task.forEachItem(
-          partition -> {
-            reader.readBatches(
-                partition,
-                batch -> {
-                  smallIds.convertIdsToIndexes(batch.keys, batch.count);
-                  smallIds.convertIdsToIndexes(batch.values, batch.count);
-                  sorter.addRange(partition, batch, 0, batch.count);
-                });
-            sorter.finishPartition(partition);
-          });
+          partition ->
+              reader.readRows(
+                  partition,
+                  rows -> {
+                    smallIds.convertIdsToIndexes(rows.keys, rows.rowCount);
+                    smallIds.convertIdsToIndexes(rows.values, rows.count);
+                    sorter.addRows(rows);
+                  }));
     }
   }
 }

@@ -5,7 +5,7 @@ import java.util.List;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.preparation.order.Clustering;
-import org.lorvik.engine.preparation.sort.BatchSink;
+import org.lorvik.engine.preparation.sort.RowSink;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.preparation.sort.SortContext;
 import org.lorvik.engine.preparation.task.PreparationTask;
@@ -20,7 +20,7 @@ public final class ChunkReader {
   private final int chunkIndex;
   private final InputChunk chunk;
 
-  public ChunkReader(SortContext task, PreparationState state, int chunkIndex) {
+  private ChunkReader(SortContext task, PreparationState state, int chunkIndex) {
     this.task = task;
     this.state = state;
     this.chunkIndex = chunkIndex;
@@ -32,10 +32,11 @@ public final class ChunkReader {
    *
    * @param positions reads the state's id runs, with the bounds {@link IdPositions#getFirstKeys}
    */
-  public NativeBuffer readIndexes(ShuffleReader positions) throws IOException {
+  private NativeBuffer readIndexes(ShuffleReader positions) throws IOException {
     long[] firstRangeIndexes =
         state.getFirstRangeIndexesList().stream().mapToLong(Long::longValue).toArray();
-    NativeBuffer indexes = NativeBuffer.allocate((long) chunk.getIdCount() * Long.BYTES);
+    NativeBuffer indexes =
+        task.getBufferManager().allocateBuffer((long) chunk.getIdCount() * Long.BYTES);
     try {
       positions.readBatches(
           chunkIndex,
@@ -51,28 +52,29 @@ public final class ChunkReader {
   }
 
   /** Scans the edges, with each endpoint replaced by its int64 in {@code valuesByRank}. */
-  public void scanEdges(NativeBuffer valuesByRank, BatchSink sink) throws IOException {
+  private void scanRows(NativeBuffer valuesByRank, RowSink sink) throws IOException {
     try (NativeBuffer valuesByNumber =
-        NativeBuffer.allocate((long) chunk.getNumberCount() * Long.BYTES)) {
+        task.getBufferManager().allocateBuffer((long) chunk.getNumberCount() * Long.BYTES)) {
       long address = valuesByNumber.getAddress();
       scanRuns(
           List.of(chunk.getNumberRun()),
-          batch -> {
-            gatherValues(valuesByRank.getAddress(), batch.keys, batch.count);
-            scatterValues(batch.values, batch.keys, batch.count, address);
-          });
+          RowSink.expandRows(
+              batch -> {
+                gatherValues(valuesByRank.getAddress(), batch.keys, batch.count);
+                scatterValues(batch.values, batch.keys, batch.count, address);
+              }));
       scanRuns(
           chunk.getEdgeRunsList(),
-          batch -> {
-            gatherValues(address, batch.keys, batch.count);
-            gatherValues(address, batch.values, batch.count);
-            sink.addBatch(batch);
+          rows -> {
+            gatherValues(address, rows.keys, rows.rowCount);
+            gatherValues(address, rows.values, rows.count);
+            sink.addRows(rows);
           });
     }
   }
 
   /** Scans the edges of the chunks from {@code first} up to {@code end}, between vertex indexes. */
-  public static void scanChunks(PreparationTask task, int first, int end, BatchSink sink)
+  public static void scanChunks(PreparationTask task, int first, int end, RowSink sink)
       throws IOException {
     if (first == end) {
       return;
@@ -84,22 +86,21 @@ public final class ChunkReader {
         ChunkReader reader = new ChunkReader(task, state, index);
         try (NativeBuffer indexes =
             state.hasClustering()
-                ? Clustering.readIndexes(
-                    task, state.getClustering(), index, reader.chunk.getIdCount())
+                ? Clustering.readIndexes(task, index)
                 : reader.readIndexes(positions)) {
-          reader.scanEdges(indexes, sink);
+          reader.scanRows(indexes, sink);
         }
       }
     }
   }
 
-  private void scanRuns(List<SortedRun> runs, BatchSink sink) throws IOException {
+  private void scanRuns(List<SortedRun> runs, RowSink sink) throws IOException {
     try (ShuffleReader reader = new ShuffleReader(task, runs)) {
-      reader.readBatches(
+      reader.readRows(
           0,
-          batch -> {
+          rows -> {
             task.checkCancellation();
-            sink.addBatch(batch);
+            sink.addRows(rows);
           });
     }
   }

@@ -2,33 +2,34 @@ package org.lorvik.engine.preparation.layout;
 
 import java.util.Arrays;
 import org.lorvik.engine.graph.BitPacking;
+import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.task.IntArray;
 
 /** Orders an {@link EntryList} in memory by value, and then by weight bits. */
 final class EntrySorter implements AutoCloseable {
   private static final int MAX_DIGIT_BITS = 16;
   private static final int MIN_DIGIT_BITS = 4;
 
+  private final BufferManager manager;
   private final EntryList scratch;
   private int[] positions = new int[0];
 
-  EntrySorter(boolean isWeighted) {
-    scratch = new EntryList(isWeighted);
+  EntrySorter(BufferManager manager, boolean isWeighted) {
+    this.manager = manager;
+    scratch = new EntryList(manager, isWeighted);
   }
 
-  /**
-   * Adds the sorted {@code others} to the sorted entries from {@code start} on. Neither has
-   * weights.
-   */
-  static void mergeEntries(EntryList entries, int start, EntryList others) {
+  /** Adds the sorted {@code others} to the sorted entries. Neither has weights. */
+  static void mergeEntries(EntryList entries, EntryList others) {
     int left = entries.getCount() - 1;
     int right = others.getCount() - 1;
     entries.setCount((long) entries.getCount() + others.getCount());
     EntryList.Columns target = entries.getColumns();
     EntryList.Columns source = others.getColumns();
     while (right >= 0) {
-      long leftValue = left < start ? -1 : target.getValue(left);
-      int leftRow = left < start ? 0 : target.getRow(left);
+      long leftValue = left < 0 ? -1 : target.getValue(left);
+      int leftRow = left < 0 ? 0 : target.getRow(left);
       long rightValue = source.getValue(right);
       int rightRow = source.getRow(right);
       int leftMask = (int) ((rightValue - leftValue) >> 63);
@@ -39,14 +40,30 @@ final class EntrySorter implements AutoCloseable {
     }
   }
 
-  /** Sorts the entries from {@code start} on, whose values are not negative. */
-  void sortEntries(EntryList entries, int start) {
-    if (entries.getCount() - start > 1) {
+  /** Sorts the entries, whose values are not negative. */
+  void sortEntries(EntryList entries) {
+    if (entries.getCount() > 1) {
       if (entries.isWeighted()) {
-        sortColumn(entries, start, /* isByWeight= */ true);
+        sortColumn(entries, /* isByWeight= */ true);
       }
-      sortColumn(entries, start, /* isByWeight= */ false);
+      sortColumn(entries, /* isByWeight= */ false);
     }
+  }
+
+  /** Sorts stably by row instead. Every row is below {@code rowCount}. */
+  void sortByRow(EntryList entries, int rowCount) {
+    int count = entries.getCount();
+    if (hasAscendingRows(entries.getColumns(), count)) {
+      return;
+    }
+    scratch.setCount(0);
+    scratch.setCount(count);
+    try (IntArray cursors = new IntArray(manager, rowCount)) {
+      RowWriter.countEntries(entries, cursors.getAddress());
+      RowWriter.convertCountsToStarts(cursors.getAddress(), rowCount);
+      scatterByRow(entries, cursors.getAddress());
+    }
+    scratch.getColumns().copyEntries(count, entries.getColumns());
   }
 
   @Override
@@ -54,11 +71,30 @@ final class EntrySorter implements AutoCloseable {
     scratch.close();
   }
 
-  private void sortColumn(EntryList entries, int start, boolean isByWeight) {
-    int count = entries.getCount() - start;
+  private static boolean hasAscendingRows(EntryList.Columns entries, int count) {
+    int index = 1;
+    while (index < count && entries.getRow(index - 1) <= entries.getRow(index)) {
+      index++;
+    }
+    return index >= count;
+  }
+
+  private void scatterByRow(EntryList entries, long cursors) {
+    EntryList.Columns source = entries.getColumns();
+    EntryList.Columns target = scratch.getColumns();
+    for (int index = 0, count = entries.getCount(); index < count; index++) {
+      int row = source.getRow(index);
+      int position = NativeMemory.getInt(cursors, row);
+      NativeMemory.setInt(cursors, row, position + 1);
+      target.setEntry(position, row, source.getValue(index), source.getWeight(index));
+    }
+  }
+
+  private void sortColumn(EntryList entries, boolean isByWeight) {
+    int count = entries.getCount();
     scratch.setCount(0);
     scratch.setCount(count);
-    EntryList.Columns[] buffers = {entries.getColumns().skipEntries(start), scratch.getColumns()};
+    EntryList.Columns[] buffers = {entries.getColumns(), scratch.getColumns()};
     int keyBits = BitPacking.countBits(findVaryingBits(buffers[0], count, isByWeight));
     int maxDigitBits = Math.clamp(BitPacking.countBits(count), MIN_DIGIT_BITS, MAX_DIGIT_BITS);
     int passCount = Math.ceilDiv(keyBits, maxDigitBits);

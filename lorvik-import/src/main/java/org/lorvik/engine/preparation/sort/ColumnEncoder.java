@@ -11,17 +11,18 @@ final class ColumnEncoder {
   private static final int SKIPPED_FRAME_COUNT = 7;
 
   private static final int SAMPLING_STRIDE = 5;
-  private static final int MIN_MEAN_ROW_LENGTH = 4;
+  private static final int WIDTH_SAMPLE_COUNT = 8;
 
   private final long[] residuals = new long[PackedColumn.MAX_VALUE_COUNT];
-  private final long[] rowKeys = new long[PackedColumn.MAX_VALUE_COUNT];
-  private final long[] rowLastIndexes = new long[PackedColumn.MAX_VALUE_COUNT];
   private final long[] exceptionPositions = new long[PackedColumn.MAX_VALUE_COUNT];
   private final long[] exceptionBits = new long[PackedColumn.MAX_VALUE_COUNT];
   private final int[] countsByWidth = new int[Long.SIZE + 1];
+  private final RowDeltas deltas = new RowDeltas();
+  private final RepeatedValues repetitions = new RepeatedValues();
   private final boolean predictsValues;
   private int remainingSkipCount;
   private int remainingRowSkipCount;
+  private int remainingRepetitionSkipCount;
 
   /**
    * {@code predictsValues} saves one or two bytes per edge, which outweighs its CPU time only if
@@ -31,74 +32,93 @@ final class ColumnEncoder {
     this.predictsValues = predictsValues;
   }
 
-  /** Appends {@code keys[start, end)}, once per row if the rows are long. */
-  void appendKeys(long[] keys, int start, int end, SectionBuilder section) {
-    int rowCount = findRows(keys, start, end);
-    if (rowCount == 1 || rowCount * MIN_MEAN_ROW_LENGTH > end - start) {
-      appendColumn(keys, start, end, section);
-      return;
+  /** Appends the keys, once per row. */
+  void appendKeys(RowBatch frame, SectionBuilder section) {
+    if (frame.rowCount < frame.count) {
+      appendHeader(frame.rowCount, PackedColumn.ROW_KEYS, 0, section);
+      long address = section.reserveBytes(frame.rowCount);
+      for (int row = 0; row < frame.rowCount; row++) {
+        NativeMemory.setByte(address, row, (byte) (frame.ends[row] - 1));
+      }
+      section.appendReservedBytes(address + frame.rowCount);
     }
-
-    section.appendBytes(rowCount, Long.BYTES);
-    section.appendBytes(PackedColumn.ROW_KEYS, 2);
-    appendFields(rowLastIndexes, rowCount, Byte.SIZE, section);
-    for (int row = 0; row < rowCount; row++) {
-      rowKeys[row] = keys[start + (int) rowLastIndexes[row]];
-    }
-    appendColumn(rowKeys, 0, rowCount, section);
+    appendColumn(frame.keys, frame.rowCount, section);
   }
 
-  /** Appends {@code values[start, end)}, as {@link RowDeltas} if that saves an eighth. */
-  void appendValues(long[] keys, long[] values, int start, int end, SectionBuilder section) {
-    int count = end - start;
-    if (!RecordBatch.isAscending(values, start, end) && --remainingRowSkipCount < 0) {
-      long header =
-          section.reserveBytes(PackedColumn.HEADER_BYTES + RowDeltas.getMaxEncodedSize(count));
-      int size =
-          RowDeltas.encodeValues(keys, values, start, count, header + PackedColumn.HEADER_BYTES);
-      int plainBitCount =
-          BitPacking.countBits(
-              RecordBatch.findMax(values, start, end, Long.MIN_VALUE)
-                  - RecordBatch.findMin(values, start, end, Long.MAX_VALUE));
-      if (size * Byte.SIZE <= count * plainBitCount / 8 * 7) {
-        NativeMemory.setLong(header, 0, 0);
-        NativeMemory.setUnsignedShort(header + Long.BYTES, 0, PackedColumn.ROW_DELTAS);
-        section.appendReservedBytes(header + PackedColumn.HEADER_BYTES + size);
+  /** Appends the values, bit-packed from a base of 0. */
+  static void appendUnsignedValues(RowBatch frame, SectionBuilder section) {
+    long[] values = frame.values;
+    long usedBits = 0;
+    for (int index = 0, count = frame.count; index < count; index++) {
+      usedBits |= values[index];
+    }
+    int bitCount = roundWidth(BitPacking.countBits(usedBits));
+    appendHeader(0, 0, bitCount, section);
+    appendFields(values, frame.count, bitCount, section);
+  }
+
+  static void appendHeader(long base, int format, int bitCount, SectionBuilder section) {
+    long address = section.reserveBytes(PackedColumn.HEADER_BYTES);
+    NativeMemory.setLong(address, 0, base);
+    NativeMemory.setUnsignedShort(address + Long.BYTES, 0, bitCount << Byte.SIZE | format);
+    section.appendReservedBytes(address + PackedColumn.HEADER_BYTES);
+  }
+
+  /** Appends the values, as {@link RowDeltas} or {@link RepeatedValues} if that saves an eighth. */
+  void appendValues(RowBatch frame, SectionBuilder section) {
+    if (!RecordBatch.isAscending(frame.values, 0, frame.count) && --remainingRowSkipCount < 0) {
+      if (deltas.tryEncodeValues(frame, section)) {
+        deltas.appendColumn(section);
         remainingRowSkipCount = 0;
         return;
       }
       remainingRowSkipCount = SKIPPED_FRAME_COUNT;
     }
-    appendColumn(values, start, end, section);
+    if (hasWideValues(frame) && --remainingRepetitionSkipCount < 0) {
+      if (repetitions.tryAppendValues(frame.values, frame.count, section)) {
+        remainingRepetitionSkipCount = 0;
+        return;
+      }
+      remainingRepetitionSkipCount = SKIPPED_FRAME_COUNT;
+    }
+    appendColumn(frame.values, frame.count, section);
   }
 
-  /** Appends {@code column[start, end)} to {@code section}. */
-  void appendColumn(long[] column, int start, int end, SectionBuilder section) {
-    int count = end - start;
-    boolean ascends = RecordBatch.isAscending(column, start, end);
-    long min = ascends ? column[start] : RecordBatch.findMin(column, start, end, Long.MAX_VALUE);
-    long usedBits = ascends && column[end - 1] == min ? 0 : subtractMin(column, start, count, min);
+  /** Appends the first {@code count} values of {@code column} to {@code section}. */
+  void appendColumn(long[] column, int count, SectionBuilder section) {
+    boolean ascends = RecordBatch.isAscending(column, 0, count);
+    long min = ascends ? column[0] : RecordBatch.findMin(column, 0, count, Long.MAX_VALUE);
+    long usedBits = ascends && column[count - 1] == min ? 0 : subtractMin(column, count, min);
     int shift = Long.numberOfTrailingZeros(usedBits) % Long.SIZE;
     int bitCount = roundWidth(BitPacking.countBits(usedBits >>> shift));
     if (predictsValues && bitCount > 1 && (ascends || --remainingSkipCount < 0)) {
       int format = ascends ? PackedColumn.ASCENDING : PackedColumn.NEAR_PREVIOUS;
-      long step = ascends ? subtractPrevious(column, start, count) : 0;
+      long step = ascends ? subtractPrevious(column, count) : 0;
       if (!ascends) {
-        encodeDifferences(column, start, count);
+        encodeDifferences(column, count);
       }
-      if (tryAppendResiduals(format, column[start], step, count, bitCount, section)) {
+      if (tryAppendResiduals(format, column[0], step, count, bitCount, section)) {
         remainingSkipCount = 0;
         return;
       }
       remainingSkipCount = SKIPPED_FRAME_COUNT;
-      subtractMin(column, start, count, min);
+      subtractMin(column, count, min);
     }
-    section.appendBytes(min, Long.BYTES);
-    section.appendBytes(bitCount << Byte.SIZE | shift, 2);
+    appendHeader(min, shift, bitCount, section);
     for (int index = 0; shift > 0 && index < count; index++) {
       residuals[index] >>>= shift;
     }
     appendFields(residuals, count, bitCount, section);
+  }
+
+  /** Returns whether a few of the values show that bit-packing saves nothing. */
+  private static boolean hasWideValues(RowBatch frame) {
+    long differences = 0;
+    for (int index = 1; index < Math.min(frame.count, WIDTH_SAMPLE_COUNT); index++) {
+      differences |= Math.abs(frame.values[index] - frame.values[0]);
+    }
+    return BitPacking.countBits(differences) - Long.numberOfTrailingZeros(differences)
+        > BitPacking.MAX_UNALIGNED_BITS;
   }
 
   /** Returns false, and appends nothing, unless that saves an eighth of {@code plainBitCount}. */
@@ -126,56 +146,39 @@ final class ColumnEncoder {
     }
     int exceptionCount = lowWidth < maxWidth ? extractExceptions(count, lowWidth) : 0;
     int highWidth = roundWidth(Math.max(0, maxWidth - lowWidth));
-    section.appendBytes(firstValue, Long.BYTES);
-    section.appendBytes(lowWidth << Byte.SIZE | format, 2);
-    section.appendBytes(step, Long.BYTES);
-    section.appendBytes(highWidth << Byte.SIZE | exceptionCount, 2);
+    appendHeader(firstValue, format, lowWidth, section);
+    appendHeader(step, exceptionCount, highWidth, section);
     appendFields(residuals, count, lowWidth, section);
     appendFields(exceptionPositions, exceptionCount, Byte.SIZE, section);
     appendFields(exceptionBits, exceptionCount, highWidth, section);
     return true;
   }
 
-  /** Stores the index of each row's last record in the frame, and returns the row count. */
-  private int findRows(long[] keys, int start, int end) {
-    int rowCount = 0;
-    for (int index = start + 1; index < end; index++) {
-      if (keys[index] != keys[index - 1]) {
-        rowLastIndexes[rowCount++] = index - 1L - start;
-        if (rowCount * MIN_MEAN_ROW_LENGTH > end - start) {
-          break;
-        }
-      }
-    }
-    rowLastIndexes[rowCount] = end - 1L - start;
-    return rowCount + 1;
-  }
-
   /** Returns the union of the differences' bits. */
-  private long subtractMin(long[] column, int start, int count, long min) {
+  private long subtractMin(long[] column, int count, long min) {
     long usedBits = 0;
     for (int index = 0; index < count; index++) {
-      residuals[index] = column[start + index] - min;
+      residuals[index] = column[index] - min;
       usedBits |= residuals[index];
     }
     return usedBits;
   }
 
   /** Returns the smallest difference between neighbors, which it subtracts too. */
-  private long subtractPrevious(long[] column, int start, int count) {
+  private long subtractPrevious(long[] column, int count) {
     for (int index = 1; index < count; index++) {
-      residuals[index] = column[start + index] - column[start + index - 1];
+      residuals[index] = column[index] - column[index - 1];
     }
     long step = RecordBatch.findMin(residuals, 1, count, Long.MAX_VALUE);
     if (step != 0) {
-      subtractMin(residuals, 0, count, step);
+      subtractMin(residuals, count, step);
     }
     return step;
   }
 
-  private void encodeDifferences(long[] column, int start, int count) {
+  private void encodeDifferences(long[] column, int count) {
     for (int index = 1; index < count; index++) {
-      long difference = column[start + index] - column[start + index - 1];
+      long difference = column[index] - column[index - 1];
       residuals[index] = (difference << 1) ^ (difference >> 63);
     }
   }

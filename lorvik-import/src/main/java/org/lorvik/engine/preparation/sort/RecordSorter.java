@@ -9,7 +9,7 @@ import org.lorvik.engine.proto.SortedRun;
  * Sorts any number of records in bounded memory, spilling sorted runs to storage. The records are
  * either scanned in order by the same task, or handed to the next stage as runs.
  */
-public final class RecordSorter implements RecordSink, BatchSink, RecordSource, AutoCloseable {
+public final class RecordSorter implements RecordSink, RunSorter, RecordSource {
   // A larger buffer costs page faults and cache misses, and only saves the readers some requests.
   // In remote storage the requests cost more.
   private static final long MIN_USEFUL_BYTES = 32 << 20;
@@ -40,7 +40,9 @@ public final class RecordSorter implements RecordSink, BatchSink, RecordSource, 
 
     maxBytes = task.getMemoryBytes(memoryShare);
     memoryBytes = Math.min(maxBytes, getUsefulBytes(task));
-    records = new PackedRecords(memoryBytes < maxBytes ? memoryBytes / 2 : memoryBytes);
+    records =
+        new PackedRecords(
+            task.getBufferManager(), memoryBytes < maxBytes ? memoryBytes / 2 : memoryBytes);
   }
 
   /** Returns the buffer size beyond which larger runs cost more than they save. */
@@ -71,8 +73,8 @@ public final class RecordSorter implements RecordSink, BatchSink, RecordSource, 
     if (!isBufferChosen && GroupedRecords.isSuitable(batch)) {
       replaceBuffer(
           sortsValues
-              ? new SortedRows(batch.isWeighted(), maxBytes)
-              : new GroupedRecords(batch.isWeighted(), memoryBytes));
+              ? new SortedRows(task.getBufferManager(), batch.isWeighted(), maxBytes)
+              : new GroupedRecords(task.getBufferManager(), batch.isWeighted(), memoryBytes));
     }
     isBufferChosen = true;
     for (int start = firstIndex; start < endIndex; ) {
@@ -87,8 +89,8 @@ public final class RecordSorter implements RecordSink, BatchSink, RecordSource, 
         spillRecords();
         replaceBuffer(
             records instanceof GroupedRecords || records instanceof SortedRows
-                ? new PackedRecords(memoryBytes)
-                : new RecordBuffer(batch.isWeighted(), memoryBytes));
+                ? new PackedRecords(task.getBufferManager(), memoryBytes)
+                : new RecordBuffer(task.getBufferManager(), batch.isWeighted(), memoryBytes));
       }
     }
   }
@@ -110,7 +112,7 @@ public final class RecordSorter implements RecordSink, BatchSink, RecordSource, 
     }
   }
 
-  /** Writes the buffered records and returns every run. */
+  @Override
   public List<SortedRun> finishRuns() throws IOException {
     pending.flushRecords(this);
     spillRecords();

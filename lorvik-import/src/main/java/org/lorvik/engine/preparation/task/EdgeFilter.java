@@ -28,6 +28,7 @@ public final class EdgeFilter {
   private boolean hasPairedSelfLoops;
 
   private boolean expectsReverseSelfLoop;
+  private long selfLoopSource;
 
   public EdgeFilter(Map<String, String> options) {
     this(options, GraphProperties.getDefaultInstance());
@@ -48,7 +49,7 @@ public final class EdgeFilter {
    * weight, so the rounding of a sum does not depend on the input's order.
    */
   public void scanEdges(RecordSource edges, BatchSink sink) throws IOException {
-    if (dropsSelfLoops || dropsDuplicates) {
+    if (dropsEdges()) {
 
       BatchSink keptSink = hasPairedSelfLoops ? copySelfLoops(2, sink) : sink;
       edges.scanBatches(batch -> filterBatch(batch, keptSink));
@@ -56,6 +57,10 @@ public final class EdgeFilter {
     } else {
       edges.scanBatches(sink);
     }
+  }
+
+  public boolean dropsEdges() {
+    return dropsSelfLoops || dropsDuplicates;
   }
 
   /** Returns a sink for unsorted edges that passes on all but the dropped self-loops. */
@@ -92,7 +97,9 @@ public final class EdgeFilter {
       int last = kept.count - 1;
       boolean isPaired = hasPairedSelfLoops && !dropsSelfLoops && source == target;
       if (isPaired) {
-        expectsReverseSelfLoop = !expectsReverseSelfLoop;
+        // An updated graph of release 83b555b may have a self-loop without its reverse.
+        expectsReverseSelfLoop = !expectsReverseSelfLoop || source != selfLoopSource;
+        selfLoopSource = source;
         if (!expectsReverseSelfLoop) {
           continue;
         }

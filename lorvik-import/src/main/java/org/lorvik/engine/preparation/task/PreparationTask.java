@@ -8,16 +8,21 @@ import java.util.concurrent.CancellationException;
 import java.util.stream.LongStream;
 import org.lorvik.engine.graph.SectionTable;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.JobLocations;
+import org.lorvik.engine.job.JobSpecs;
 import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.preparation.sort.ShuffleReader;
 import org.lorvik.engine.preparation.sort.SortContext;
+import org.lorvik.engine.proto.DerivationStep;
+import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.InputSpec;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.PreparationPhase;
+import org.lorvik.engine.proto.PreparationResult;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.SortedRun;
 import org.lorvik.engine.proto.StringFile;
-import org.lorvik.engine.proto.VertexOrder;
 import org.lorvik.storage.Storage;
 
 /** One attempt of a task or of a planning step, with the state of its stage. */
@@ -27,18 +32,54 @@ public final class PreparationTask implements SortContext {
     void processItem(int item) throws IOException;
   }
 
+  /** Commits a task's file, and returns the result that describes it. */
+  public interface FileCommit {
+    PreparationResult.Builder commitFile() throws IOException;
+  }
+
   /** The task index of a planning step. */
   public static final int PLANNING_INDEX = -1;
 
   private final TaskContext context;
+  private final BufferManager bufferManager;
   private final PreparationState state;
   private final int taskIndex;
   private int runCount;
 
-  public PreparationTask(TaskContext context, PreparationState state, int taskIndex) {
-    this.context = context;
+  public PreparationTask(
+      TaskContext context, BufferManager bufferManager, PreparationState state, int taskIndex) {
+    this.bufferManager = bufferManager;
+    this.context =
+        state.hasDerivation() ? selectStep(context, state.getDerivation().getSteps(0)) : context;
     this.state = state;
     this.taskIndex = taskIndex;
+  }
+
+  /**
+   * Returns {@code context} as that of an import job that has the step's input and staging
+   * directory.
+   */
+  private static TaskContext selectStep(TaskContext context, DerivationStep step) {
+    return new TaskContext(
+        context.storage(),
+        context.spec().toBuilder().setImportGraph(step.getInput()).build(),
+        context.requirements(),
+        new JobLocations(context.locations().jobDirectory(), step.getOutputLocation()),
+        context.attemptName(),
+        context.clusterThreadCount(),
+        context.taskMemoryBytes(),
+        context.isCancelled(),
+        context.runDirectories());
+  }
+
+  /** Returns this attempt as a planning step of a stage with {@code otherState}. */
+  public PreparationTask createPlanner(PreparationState otherState) {
+    return new PreparationTask(context, bufferManager, otherState, PLANNING_INDEX);
+  }
+
+  @Override
+  public BufferManager getBufferManager() {
+    return bufferManager;
   }
 
   public TaskContext getContext() {
@@ -47,13 +88,7 @@ public final class PreparationTask implements SortContext {
 
   /** Returns the input options of any job that builds a graph. */
   public static InputSpec getInput(JobSpec spec) {
-    if (spec.hasGenerate()) {
-      return InputSpec.newBuilder()
-          .setPartitionCount(spec.getGenerate().getPartitionCount())
-          .setVertexOrder(VertexOrder.VERTEX_ORDER_ID)
-          .build();
-    }
-    return spec.hasRun() ? spec.getRun().getInput() : spec.getImportGraph();
+    return JobSpecs.getInput(spec);
   }
 
   public InputSpec getInput() {
@@ -130,15 +165,33 @@ public final class PreparationTask implements SortContext {
     return new ShuffleReader(this, runs, firstKeys, getFirstItem(), getEndItem());
   }
 
+  /**
+   * Commits files concurrently, since each waits for its replicas' disks, and merges their results.
+   */
+  public PreparationResult.Builder commitFiles(FileCommit... commits) {
+    PreparationResult[] results = new PreparationResult[commits.length];
+    runRequests(commits.length, (_, index) -> results[index] = commits[index].commitFile().build());
+    PreparationResult.Builder merged = PreparationResult.newBuilder();
+    Arrays.stream(results).forEach(merged::mergeFrom);
+    return merged;
+  }
+
   /** Opens the manifests that are finished. */
   public StoredGraph openGraph() throws IOException {
-    return StoredGraph.open(getStorage(), state.getGraph().toByteString());
+    return openGraph(state.getGraph());
+  }
+
+  public StoredGraph openGraph(GraphDescriptor graph) throws IOException {
+    return StoredGraph.open(
+        getStorage(), getStorage()::readImmutableRange, bufferManager, graph.toByteString());
   }
 
   /** Returns the sections of the manifest under construction. */
   public SectionTable getUnfinishedTable() {
     return new SectionTable(
         getStorage(),
+        getStorage()::readImmutableRange,
+        bufferManager,
         state.getDestination().getDataDirectory(),
         state.getManifest().getColumnsList());
   }
@@ -187,6 +240,7 @@ public final class PreparationTask implements SortContext {
         .clearBitmapRuns()
         .clearEdgeRuns()
         .addAllEdgeRuns(runs)
+        .clearRetainedEdgeRuns()
         .clearInputChunks()
         .clearClustering()
         .clearChunkDirectories()

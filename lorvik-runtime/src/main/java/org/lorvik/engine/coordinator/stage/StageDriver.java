@@ -64,7 +64,7 @@ public final class StageDriver {
   private final TaskMemory taskMemory;
   private final TaskSpeeds speeds;
   private final JobFailureHandler failures;
-  private final GraphRequirements requirements;
+  private GraphRequirements requirements;
   private final TaskQueue waitingTasks = new TaskQueue();
   private final TaskAttempts attempts;
   private StageLineage lineage = new StageLineage(List.of(), List.of());
@@ -113,6 +113,11 @@ public final class StageDriver {
     attempts = new TaskAttempts(context, membership, messages);
     this.requirements = requirements;
     beginStage();
+  }
+
+  /** Applies to the tasks that start later. */
+  public void setRequirements(GraphRequirements newRequirements) {
+    requirements = newRequirements;
   }
 
   public int getCompletedTaskCount() {
@@ -326,12 +331,13 @@ public final class StageDriver {
 
   private void followPlan(StagePlan plan) {
     LOGGER.info(
-        "job={} stage='{}' task_count={} tasks_ms={} planning_ms={}",
+        "job={} stage='{}' task_count={} tasks_ms={} planning_ms={} {}",
         job.getId(),
         getStage().getName(),
         getStage().getTaskCount(),
         planningStartMillis - stageStartMillis,
-        context.getNowMillis() - planningStartMillis);
+        context.getNowMillis() - planningStartMillis,
+        stragglers.describeDurations());
     isStageFinished = true;
     speeds.endStage();
     if (plan.hasStage()) {
@@ -441,6 +447,7 @@ public final class StageDriver {
       return;
     }
     RunTask template = createTaskTemplate(workers);
+    waitingTasks.assignOwners(workers);
     for (boolean requiresAffinity : List.of(true, false)) {
       for (WorkerInfo worker : listFreeThreads(workers)) {
         waitingTasks
