@@ -78,6 +78,11 @@ record Scenario(
           workload, defect, checkpointInterval, minWorkers, millis, strategy, routing);
     }
 
+    JobPlan withCheckpointInterval(int interval) {
+      return new JobPlan(
+          workload, defect, interval, minWorkers, minSuperstepMillis, strategy, routing);
+    }
+
     JobPlan withMinWorkers(int count) {
       return new JobPlan(
           workload, defect, checkpointInterval, count, minSuperstepMillis, strategy, routing);

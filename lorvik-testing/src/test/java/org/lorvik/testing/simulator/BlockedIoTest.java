@@ -454,8 +454,34 @@ class BlockedIoTest {
 
   @Test
   void superstepsContinueIfCheckpointOfMoveBlocks() {
-    runFault(
+    blockCheckpointOfDrain(LONG_JOB, _ -> {});
+    assertThat(statuses.get(45).getSuperstep()).isGreaterThan(statuses.get(25).getSuperstep());
+  }
+
+  /** Only such a job's barrier waits for the upload, until a worker reports the blocked call. */
+  @Test
+  void jobWithoutLogContinuesIfCheckpointOfDrainBlocks() {
+    blockCheckpointOfDrain(LONG_JOB.withCheckpointInterval(0), _ -> {});
+    assertThat(statuses.get(100).getSuperstep()).isGreaterThan(statuses.get(70).getSuperstep());
+  }
+
+  @Test
+  void blockedCheckpointEndsThePrecopy() {
+    List<Integer> roundCounts = new ArrayList<>();
+    blockCheckpointOfDrain(
         LONG_JOB,
+        cluster -> {
+          for (int seconds : List.of(70, 100)) {
+            cluster.queue.scheduleEvent(
+                seconds * SECOND, () -> roundCounts.add(cluster.getEventCount("precopy")));
+          }
+        });
+    assertThat(roundCounts.getLast()).isPositive().isEqualTo(roundCounts.getFirst());
+  }
+
+  private void blockCheckpointOfDrain(Scenario.JobPlan job, Consumer<Cluster> observer) {
+    runFault(
+        job,
         Work.CHECKPOINT,
         cluster -> {
           cluster.faults.extendEndTime(DURATION);
@@ -468,9 +494,8 @@ class BlockedIoTest {
                 }
               };
           var _ = getLeader(cluster).coordinator.drainWorker(cluster.workers.getLast().getId());
+          observer.accept(cluster);
         });
-
-    assertThat(statuses.get(45).getSuperstep()).isGreaterThan(statuses.get(25).getSuperstep());
   }
 
   private static void slowWorkers(Cluster cluster, Work work) {
