@@ -136,6 +136,12 @@ public final class JobScheduler {
 
   private void scheduleJobs() {
     List<QueueEntry> entries = queue.rankJobs();
+    ReplicatedJob exclusiveJob = cluster.getAllocations().findExclusiveJob();
+    if (entries.size() == 1 && exclusiveJob != null && !exclusiveJob.isSuspended()) {
+      // The usual case needs no list of the workers, although each finished task causes a pass.
+      setWaitErrors(entries, /* grant= */ Optional.empty());
+      return;
+    }
     Map<ReplicatedJob, Set<Long>> workersByJob = new LinkedHashMap<>();
     for (ReplicatedJob job : cluster.getAllocations().listActiveJobs()) {
       workersByJob.put(job, collectIncarnations(membership.getLiveWorkers(job)));
@@ -143,9 +149,7 @@ public final class JobScheduler {
     Optional<Grant> grant =
         new WorkerAllocator(entries, listPreferredWorkers(), cluster::isDraining, workersByJob)
             .findGrant();
-    driversByNumber
-        .values()
-        .forEach(driver -> driver.setWaitError(findWaitError(driver, entries, grant)));
+    setWaitErrors(entries, grant);
     List<QueueEntry> suspendedEntries =
         entries.stream()
             .filter(entry -> entry.isActive() && entry.job().isSuspended() && !entry.isUrgent())
@@ -181,6 +185,12 @@ public final class JobScheduler {
                 .thenComparing(WorkerInfo::getMemoryBytes, Comparator.reverseOrder()))
         .map(WorkerInfo::getIncarnation)
         .toList();
+  }
+
+  private void setWaitErrors(List<QueueEntry> entries, Optional<Grant> grant) {
+    for (JobDriver driver : driversByNumber.values()) {
+      driver.setWaitError(findWaitError(driver, entries, grant));
+    }
   }
 
   /** Returns why an inactive job waits, or why an active one must yield. */
