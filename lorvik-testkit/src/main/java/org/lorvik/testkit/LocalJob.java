@@ -3,13 +3,17 @@ package org.lorvik.testkit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.util.List;
 import org.lorvik.api.VertexProgram;
 import org.lorvik.engine.channel.registry.ChannelKinds;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.preparation.SequentialStageDriver;
+import org.lorvik.engine.preparation.table.SourceTopics;
 import org.lorvik.engine.program.ProgramClass;
+import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.RunSpec;
@@ -29,7 +33,8 @@ public final class LocalJob {
   private final RunSpec.Builder run = RunSpec.newBuilder();
   private final StringBuilder edgeLines = new StringBuilder();
   private final StringBuilder vertexLines = new StringBuilder();
-  private final StringBuilder sourceLines = new StringBuilder("id\tweight\n");
+  private final StringBuilder sourceLines = new StringBuilder();
+  private String sourceHeader = "id\tweight\n";
   private final StringBuilder valueLines = new StringBuilder();
 
   private LocalJob(Class<? extends VertexProgram> programClass) {
@@ -73,6 +78,16 @@ public final class LocalJob {
     return this;
   }
 
+  /**
+   * Adds a row with a {@code topic} to the job's {@code --source-file}. Then every row needs one.
+   */
+  public LocalJob addSource(long id, double weight, String topic) {
+    sourceHeader = "id\tweight\ttopic\n";
+    addSource(id, weight);
+    sourceLines.insert(sourceLines.length() - 1, "\t" + topic);
+    return this;
+  }
+
   /** Sets whether sources may be absent from the graph, like {@code --skip-missing-sources}. */
   public LocalJob setSkipMissingSources(boolean skip) {
     run.getProgramBuilder().setSkipMissingSources(skip);
@@ -87,6 +102,12 @@ public final class LocalJob {
     }
     valueLines.append('\n');
     run.getProgramBuilder().getVertexValuesBuilder().setLocation("mem:/values.txt");
+    return this;
+  }
+
+  /** Sets whether every edge is reversed, like {@code --reverse}. */
+  public LocalJob setReverse(boolean reverse) {
+    run.getInputBuilder().setReverse(reverse);
     return this;
   }
 
@@ -168,21 +189,31 @@ public final class LocalJob {
     InMemoryStorage storage = new InMemoryStorage();
     storage.writeFile("mem:/edges.txt", edgeLines.toString().getBytes(UTF_8));
     storage.writeFile("mem:/vertices.txt", vertexLines.toString().getBytes(UTF_8));
-    storage.writeFile("mem:/sources.txt", sourceLines.toString().getBytes(UTF_8));
+    storage.writeFile("mem:/sources.txt", (sourceHeader + sourceLines).getBytes(UTF_8));
     storage.writeFile("mem:/values.txt", valueLines.toString().getBytes(UTF_8));
     JobSpec spec = JobSpec.newBuilder().setRun(run).setOutputLocation("mem:/output").build();
     ProgramClass programClass = ProgramClass.load(run.getProgram(), storage);
+    GraphRequirements requirements =
+        ChannelKinds.collectRequirements(programClass.createInstance().schema());
+    if (requirements.getReadsSourceTopics()) {
+      List<String> topics = SourceTopics.readTopics(storage, run.getProgram(), requirements);
+      programClass =
+          ProgramClass.load(
+              run.getProgram().toBuilder().addAllSourceTopics(topics).build(), storage);
+      requirements = ChannelKinds.collectRequirements(programClass.createInstance().schema());
+    }
     TaskContext context =
         new TaskContext(
             storage,
             spec,
-            ChannelKinds.collectRequirements(programClass.createInstance().schema()),
+            requirements,
             JobLocations.forJob("mem:/cluster", "job", spec.getOutputLocation()),
             "attempt",
             1,
             TASK_MEMORY_BYTES,
             () -> false);
-    PreparedGraph graph = new SequentialStageDriver().runStages(context).getGraph();
+    PreparedGraph graph =
+        new SequentialStageDriver(new BufferManager()).runStages(context).getGraph();
     return new PreparedJob(storage, spec.getRun(), programClass, graph);
   }
 }

@@ -29,6 +29,7 @@ import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.ProgramSpec;
 import org.lorvik.engine.proto.RunSpec;
 import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.engine.proto.SourceTopic;
 import org.lorvik.storage.RetainedHeap;
 import org.lorvik.storage.Storage;
 
@@ -71,8 +72,9 @@ final class JobContext implements AutoCloseable {
     this.clock = resources.clock();
     this.retryPolicy = resources.retryPolicy();
     this.hasJobEnded = resources.hasJobEnded();
+    GraphDescriptor descriptor = GraphDescriptor.parseFrom(configuration.getGraphDescriptor());
     this.readConcurrency =
-        GraphDescriptor.parseFrom(configuration.getGraphDescriptor()).getManifestsList().stream()
+        descriptor.getManifestsList().stream()
             .mapToInt(manifest -> storage.getRequestConcurrency(manifest.getDataDirectory()))
             .max()
             .orElseThrow();
@@ -82,7 +84,11 @@ final class JobContext implements AutoCloseable {
         StoredGraph.open(
             storage, resources.sections(), bufferManager, configuration.getGraphDescriptor());
     this.readThreadCount = chooseReadThreadCount();
-    ProgramSpec spec = configuration.getRun().getProgram();
+    ProgramSpec spec =
+        configuration.getRun().getProgram().toBuilder()
+            .addAllSourceTopics(
+                descriptor.getSourceTopicsList().stream().map(SourceTopic::getName).toList())
+            .build();
     this.programClass = resources.programLoader().loadProgram(spec, storage);
     programClass.abortOnJobEnd(hasJobEnded);
     List<ProgramClass.Instance> instances =

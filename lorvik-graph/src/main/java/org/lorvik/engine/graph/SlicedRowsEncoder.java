@@ -6,6 +6,7 @@ import static org.lorvik.engine.memory.NativeMemory.getInt;
 import static org.lorvik.engine.memory.NativeMemory.setInt;
 
 import java.util.function.LongUnaryOperator;
+import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 
@@ -21,6 +22,25 @@ public final class SlicedRowsEncoder {
   public record Rows(int count, long offsets, long indexes, long weights) {
     int getLength(int row) {
       return getInt(offsets, row + 1) - getInt(offsets, row);
+    }
+
+    /**
+     * Writes an int32 per row to {@code order}, stably by descending length up to {@code
+     * maxLength}. Element i of the result is the number of rows with at least {@code maxLength - i}
+     * entries.
+     */
+    int[] sortByLength(int maxLength, long order) {
+      int[] positions = new int[maxLength + 2];
+      for (int row = 0; row < count; row++) {
+        positions[Math.max(0, maxLength - getLength(row)) + 1]++;
+      }
+      for (int rank = 1; rank < positions.length; rank++) {
+        positions[rank] += positions[rank - 1];
+      }
+      for (int row = 0; row < count; row++) {
+        setInt(order, positions[Math.max(0, maxLength - getLength(row))]++, row);
+      }
+      return positions;
     }
   }
 
@@ -42,19 +62,10 @@ public final class SlicedRowsEncoder {
   private SlicedRowsEncoder(Rows rows, long order) {
     this.rows = rows;
     this.order = order;
-    int[] rankStarts = new int[MAX_SHORT_ROW_LENGTH + 3];
-    for (int row = 0; row < rows.count; row++) {
-      rankStarts[getRank(row) + 1]++;
-    }
-    for (int rank = 1; rank < rankStarts.length; rank++) {
-      rankStarts[rank] += rankStarts[rank - 1];
-    }
-    longCount = rankStarts[1];
-    usedCount = rankStarts[MAX_SHORT_ROW_LENGTH + 1];
+    int[] rowCounts = rows.sortByLength(MAX_SHORT_ROW_LENGTH + 1, order);
+    longCount = rowCounts[0];
+    usedCount = rowCounts[MAX_SHORT_ROW_LENGTH];
     sliceCount = longCount + Math.ceilDiv(usedCount - longCount, LANE_COUNT);
-    for (int row = 0; row < rows.count; row++) {
-      setInt(order, rankStarts[getRank(row)]++, row);
-    }
   }
 
   /**
@@ -62,19 +73,19 @@ public final class SlicedRowsEncoder {
    *
    * @param allocateZeros takes the encoded size, and returns the address of that many zero bytes
    */
-  public static void encodeRows(Rows rows, LongUnaryOperator allocateZeros) {
-    try (NativeBuffer order = NativeBuffer.allocate((long) rows.count * Integer.BYTES)) {
-      new SlicedRowsEncoder(rows, order.getAddress()).writeRows(allocateZeros);
+  public static void encodeRows(BufferManager manager, Rows rows, LongUnaryOperator allocateZeros) {
+    try (NativeBuffer order = manager.allocateBuffer((long) rows.count * Integer.BYTES)) {
+      new SlicedRowsEncoder(rows, order.getAddress()).writeRows(manager, allocateZeros);
     }
   }
 
-  private void writeRows(LongUnaryOperator allocateZeros) {
+  private void writeRows(BufferManager manager, LongUnaryOperator allocateZeros) {
     int stepCount = 0;
     for (int slice = 0; slice < sliceCount; slice++) {
       stepCount += getSliceLength(slice);
     }
-    try (NativeBuffer widths = NativeBuffer.allocate(stepCount);
-        NativeBuffer steps = NativeBuffer.allocate((long) stepCount * Integer.SIZE)) {
+    try (NativeBuffer widths = manager.allocateBuffer(stepCount);
+        NativeBuffer steps = manager.allocateBuffer((long) stepCount * Integer.SIZE)) {
       long stepBytes = packSlices(widths.getAddress(), steps.getAddress());
       boolean isWeighted = rows.weights != 0;
       long stepsOffset =
@@ -193,9 +204,5 @@ public final class SlicedRowsEncoder {
   /** Returns the position in the order of the first row of {@code slice}. */
   private long getFirstRank(int slice) {
     return slice + (LANE_COUNT - 1L) * Math.max(0, slice - longCount);
-  }
-
-  private int getRank(int row) {
-    return Math.max(0, MAX_SHORT_ROW_LENGTH + 1 - rows.getLength(row));
   }
 }

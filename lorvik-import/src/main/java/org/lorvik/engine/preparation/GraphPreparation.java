@@ -13,14 +13,16 @@ import org.lorvik.engine.graph.Sections;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.StageRunner;
 import org.lorvik.engine.job.TaskContext;
+import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.preparation.adjacency.AdjacencyStage;
 import org.lorvik.engine.preparation.adjacency.FusedExports;
 import org.lorvik.engine.preparation.adjacency.GeneratedAdjacencyStage;
 import org.lorvik.engine.preparation.chunk.ChunkStage;
 import org.lorvik.engine.preparation.chunk.StringInputStage;
+import org.lorvik.engine.preparation.derived.Derivation;
+import org.lorvik.engine.preparation.derived.GraphReadStage;
 import org.lorvik.engine.preparation.generate.GenerateStage;
 import org.lorvik.engine.preparation.layout.ExportStage;
-import org.lorvik.engine.preparation.layout.HubStage;
 import org.lorvik.engine.preparation.layout.RowStage;
 import org.lorvik.engine.preparation.layout.TransposeStage;
 import org.lorvik.engine.preparation.merge.MergeStage;
@@ -30,6 +32,7 @@ import org.lorvik.engine.preparation.read.InputSplits;
 import org.lorvik.engine.preparation.read.InputStage;
 import org.lorvik.engine.preparation.read.StringRowStage;
 import org.lorvik.engine.preparation.table.JoinedTable;
+import org.lorvik.engine.preparation.table.SourceTopics;
 import org.lorvik.engine.preparation.table.TableInputStage;
 import org.lorvik.engine.preparation.table.TableJoinStage;
 import org.lorvik.engine.preparation.table.TableMatchStage;
@@ -54,12 +57,18 @@ import org.lorvik.storage.Durability;
 /** Generates, imports and lays out graphs. Stateless. docs/stored-graphs.md lists the stages. */
 public final class GraphPreparation implements StageRunner {
   /** The version of the states and temporary files. Lorvik 0.1.0 wrote version 0. */
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 4;
 
   private static final int MAX_INLINE_STATE_BYTES = 32 << 10;
 
   /** A planning step runs a stage with one task and this few edges itself. */
   private static final long MAX_INLINE_EDGE_COUNT = 1 << 16;
+
+  private final BufferManager bufferManager;
+
+  public GraphPreparation(BufferManager bufferManager) {
+    this.bufferManager = bufferManager;
+  }
 
   private interface Step<T> {
     T runStep() throws IOException;
@@ -79,23 +88,27 @@ public final class GraphPreparation implements StageRunner {
             .deleteRecursively(context.runDirectories().getStorageDirectory(directory));
       }
     }
-    PreparationTask task = new PreparationTask(context, state, taskIndex);
+    PreparationTask task = new PreparationTask(context, bufferManager, state, taskIndex);
     return translateExceptions(() -> getStage(state).runTask(task)).toByteString();
   }
 
   @Override
   public StagePlan planNextStage(TaskContext context, Stage finishedStage, List<ByteString> results)
       throws IOException {
-    return translateExceptions(() -> planStage(context, finishedStage, results));
+    return translateExceptions(
+        () ->
+            SourceTopics.addTopics(
+                context, finishedStage, planStage(context, finishedStage, results)));
   }
 
-  private static StagePlan planStage(
-      TaskContext context, Stage finishedStage, List<ByteString> results) throws IOException {
+  private StagePlan planStage(TaskContext context, Stage finishedStage, List<ByteString> results)
+      throws IOException {
     // The temporary directories that no stage has been told to delete.
     Set<String> directories = new TreeSet<>();
+    PreparationTask firstPlanner = createPlanner(context, PreparationState.getDefaultInstance());
     NextStep next;
     if (finishedStage.getTaskCount() == 0) {
-      next = JobPlanner.planFirstStage(context);
+      next = JobPlanner.planFirstStage(firstPlanner);
     } else {
       PreparationState state = loadState(context, finishedStage);
       directories.add(state.getTemporaryDirectory());
@@ -104,7 +117,7 @@ public final class GraphPreparation implements StageRunner {
           state.getFormatVersion() == FORMAT_VERSION
               ? finishStage(
                   context, state, PreparationResult.parseFrom(ByteString.copyFrom(results)))
-              : JobPlanner.planFirstStage(context);
+              : JobPlanner.planFirstStage(firstPlanner);
     }
     for (int stageIndex = 0; next instanceof NextStep.RunStage(var state); stageIndex++) {
       FusedExports.selectLayout(context, state);
@@ -122,10 +135,15 @@ public final class GraphPreparation implements StageRunner {
       PreparationState inlineState = state.build();
       directories.add(inlineState.getTemporaryDirectory());
       PreparationResult result =
-          getStage(inlineState).runTask(new PreparationTask(context, inlineState, 0));
+          getStage(inlineState)
+              .runTask(new PreparationTask(context, bufferManager, inlineState, 0));
       next = finishStage(context, inlineState, result);
     }
     return ((NextStep.Finish) next).plan();
+  }
+
+  private PreparationTask createPlanner(TaskContext context, PreparationState state) {
+    return new PreparationTask(context, bufferManager, state, PreparationTask.PLANNING_INDEX);
   }
 
   /** The input's size is only an estimate, so a planning step never reads the input. */
@@ -134,16 +152,26 @@ public final class GraphPreparation implements StageRunner {
         && state.getEdgeCount() <= MAX_INLINE_EDGE_COUNT
         && state.getPhase() != PreparationPhase.READ_INPUT
         && state.getPhase() != PreparationPhase.READ_TABLE
+        && state.getPhase() != PreparationPhase.DERIVE_GRAPH
+        && state.getPhase() != PreparationPhase.READ_GRAPH
         && state.getPhase() != PreparationPhase.READ_STRING_INPUT;
   }
 
-  private static NextStep finishStage(
+  private NextStep finishStage(
       TaskContext context, PreparationState state, PreparationResult results) throws IOException {
-    PreparationTask planner = new PreparationTask(context, state, PreparationTask.PLANNING_INDEX);
+    PreparationTask planner = createPlanner(context, state);
+    return state.hasDerivation()
+        ? Derivation.finishStage(planner, () -> finishStage(planner, results))
+        : finishStage(planner, results);
+  }
+
+  private static NextStep finishStage(PreparationTask planner, PreparationResult results)
+      throws IOException {
+    PreparationState state = planner.getState();
     checkListings(planner);
     NextStep next = getStage(state).finishStage(planner, results);
     if (next instanceof NextStep.PlanLayouts(var graph)) {
-      return LayoutPlanner.planLayouts(context, graph);
+      return LayoutPlanner.planLayouts(planner, graph);
     }
     if (next instanceof NextStep.RunStage(var nextState)) {
       next = new NextStep.RunStage(ClusteringStage.insertClustering(planner, results, nextState));
@@ -152,30 +180,32 @@ public final class GraphPreparation implements StageRunner {
     boolean hasNewRuns =
         state.getPhase() != PreparationPhase.MERGE_RUNS
             && (results.getEdgeRunsCount() > 0 || (hasChunks && results.getIdRunsCount() > 0));
-    // Only the positions of ids reach a clustering step through a shuffle.
+    // Only the ids of chunks reach a clustering step through a shuffle. A stage that is repeated
+    // with its hubs reads no new run.
     return hasNewRuns
             && next instanceof NextStep.RunStage(var readerState)
+            && readerState.getHubPartitionsCount() == state.getHubPartitionsCount()
             && (readerState.getPhase() != PreparationPhase.CLUSTER_VERTICES
-                || state.getPhase() == PreparationPhase.COLLECT_VERTICES)
-        ? new NextStep.RunStage(MergeStage.insertMerge(context, readerState))
+                || state.getPhase() == PreparationPhase.BUILD_CHUNKS)
+        ? new NextStep.RunStage(MergeStage.insertMerge(planner, readerState))
         : next;
   }
 
-  private static StagePlan createPlan(TaskContext context, PreparationState state)
-      throws IOException {
+  private StagePlan createPlan(TaskContext context, PreparationState state) throws IOException {
     Enum<?> step =
         state.getPhase() == PreparationPhase.CLUSTER_VERTICES
             ? state.getClustering().getStep()
-            : state.getPhase();
+            : state.getPhase() == PreparationPhase.DERIVE_GRAPH
+                ? state.getDerivation().getStage().getKind()
+                : state.getPhase();
     Stage.Builder stage =
         Stage.newBuilder()
             .setName(step.name().toLowerCase(Locale.ROOT).replace('_', ' '))
             .setTaskCount(state.getTaskBoundsCount() - 1)
             .setReadsTemporaryFiles(state.getRunDirectoriesCount() > 0)
             .addAllAffinityKeys(listAffinityKeys(state))
-            .addAllInputHosts(
-                InputHosts.listHosts(
-                    new PreparationTask(context, state, PreparationTask.PLANNING_INDEX)));
+            .setFollowsPlacement(followsPlacement(state))
+            .addAllInputHosts(InputHosts.listHosts(createPlanner(context, state)));
     if (state.getSerializedSize() > MAX_INLINE_STATE_BYTES) {
       // A restart needs the state after the temporary directory is deleted.
       String location =
@@ -187,6 +217,15 @@ public final class GraphPreparation implements StageRunner {
     return StagePlan.newBuilder().setStage(stage.setState(state.toByteString())).build();
   }
 
+  /** Returns whether the tasks are the first ones of their partitions, and read no local file. */
+  private static boolean followsPlacement(PreparationState state) {
+    return switch (state.getPhase()) {
+      case BUILD_CHUNKS, TRANSPOSE_EDGES, BUILD_EXPORTS -> true;
+      case WRITE_ADJACENCY -> state.getInputChunksCount() == 0;
+      default -> false;
+    };
+  }
+
   /** Sends a task to the worker that wrote its chunks, or the first replica of its partitions. */
   static List<Integer> listAffinityKeys(PreparationState state) {
     IntStream tasks = IntStream.range(0, state.getTaskBoundsCount() - 1);
@@ -196,11 +235,12 @@ public final class GraphPreparation implements StageRunner {
               tasks.map(task -> ~state.getInputChunks(state.getTaskBounds(task)).getTaskIndex());
           case READ_INPUT,
               READ_STRING_INPUT,
+              DERIVE_GRAPH,
+              READ_GRAPH,
               BUILD_CHUNKS,
               BUILD_STRING_CHUNKS,
               WRITE_ADJACENCY,
               TRANSPOSE_EDGES,
-              FIND_HUBS,
               BUILD_EXPORTS,
               BUILD_ROWS ->
               tasks;
@@ -240,9 +280,10 @@ public final class GraphPreparation implements StageRunner {
       case NUMBER_EDGES -> new NumberingStage();
       case WRITE_ADJACENCY -> new AdjacencyStage();
       case TRANSPOSE_EDGES -> new TransposeStage();
-      case FIND_HUBS -> new HubStage();
       case BUILD_EXPORTS -> new ExportStage();
       case BUILD_ROWS -> new RowStage();
+      case DERIVE_GRAPH -> new Derivation.Stages();
+      case READ_GRAPH -> new GraphReadStage();
       case READ_TABLE -> new TableInputStage();
       case MATCH_TABLE_STRINGS -> new TableMatchStage();
       case JOIN_TABLE -> new TableJoinStage();

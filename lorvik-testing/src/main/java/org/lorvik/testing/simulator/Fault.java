@@ -28,6 +28,8 @@ enum Fault {
   HOLD_STORAGE_OUTAGE(1),
   // Only in the scenarios with scarce memory.
   FAIL_ALLOCATION(0),
+  // Only in the scenarios with slow uploads.
+  KILL_WAVE(0),
   // Only in the scenarios of a shared cluster.
   SUSPEND_JOB(0),
   HOLD_JOBS(0);

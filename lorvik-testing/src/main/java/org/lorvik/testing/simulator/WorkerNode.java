@@ -118,7 +118,7 @@ final class WorkerNode implements WorkerNetwork {
                 replicaDisk,
                 shuffleDisk,
                 new IoMonitor(process::listPendingCalls, List.of(DISK_LOCATION)),
-                new SimulatedStageRunner(cluster),
+                new SimulatedStageRunner(cluster, bufferManager),
                 bufferManager,
                 ParallelExecutor.create(1),
                 () -> {},
@@ -159,6 +159,9 @@ final class WorkerNode implements WorkerNetwork {
         () -> getId() + " got a program that fills its heap");
     if (message.hasWelcome()) {
       cluster.countEvent("welcome of " + getId());
+    }
+    if (message.hasProbeHost()) {
+      cluster.countEvent("host probe");
     }
     if (message.hasRunTask()) {
       countTask(message.getRunTask());

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.channel.direct.DirectExchange;
+import org.lorvik.engine.compute.ChannelInput;
 import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.message.MessageList;
@@ -129,7 +130,7 @@ public class GatherExchange extends DirectExchange implements SlotExchange {
   }
 
   @Override
-  protected final @Nullable Ghosts findNeighborValues(
+  protected ChannelInput.@Nullable NeighborValues findNeighborValues(
       int partitionIndex, Partition partition, boolean isDense) {
     return isDense ? inbox.getGhosts(partitionIndex) : null;
   }

@@ -2,11 +2,15 @@ package org.lorvik.engine.preparation.chunk;
 
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.preparation.order.PartitionVotes;
 import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordBuffer;
 import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.RowBatch;
+import org.lorvik.engine.preparation.sort.RowSink;
 import org.lorvik.engine.preparation.sort.RunWriter;
 import org.lorvik.engine.preparation.task.PreparationTask;
 import org.lorvik.engine.proto.PreparationResult;
@@ -15,7 +19,7 @@ import org.lorvik.engine.proto.PreparationResult;
  * Divides edges between integer ids into chunks. An id gets a new number whenever it is missing
  * from a direct-mapped cache, and the sort at the chunk's end finds the remaining duplicates.
  */
-final class IdChunkBuilder implements BatchSink, AutoCloseable {
+final class IdChunkBuilder implements RowSink, AutoCloseable {
 
   /** Holds the sort records of both endpoints of one batch. */
   private static final long MIN_SORT_BYTES = 2 * RecordBatch.CAPACITY * 32;
@@ -29,6 +33,9 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
   private final PreparationResult.Builder result;
   private final ChunkWriter chunks;
 
+  /** In a clustered graph, these replace the ranks in a chunk's run of ids. */
+  private final @Nullable PartitionVotes votes;
+
   /** Records (id, number). */
   private final RecordBuffer ids;
 
@@ -36,15 +43,18 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
   private final long[] slots;
 
   private final int[] slotIndexes = new int[RecordBatch.CAPACITY];
-  private final long[] numbers = new long[RecordBatch.CAPACITY];
-  private final long[] groupSources = new long[RecordBatch.CAPACITY];
   private final RecordBatch newIds = new RecordBatch();
+
+  /** A slot with a smaller number counts as free. */
+  private int minCachedNumber;
 
   /** Keeps the compiler from removing the loads that prefetch the slots. */
   long prefetchedBits;
 
-  IdChunkBuilder(PreparationTask task, PreparationResult.Builder result) {
+  IdChunkBuilder(
+      PreparationTask task, PreparationResult.Builder result, @Nullable PartitionVotes votes) {
     this.task = task;
+    this.votes = votes;
     this.result = result;
     chunks = new ChunkWriter(task, result);
 
@@ -55,23 +65,39 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
                     Math.clamp(task.getMemoryBytes(1) / 2 / SLOT_BYTES, 1, MAX_SLOT_COUNT))];
     Arrays.fill(slots, -1);
     long usefulBytes = 2 * RecordSorter.getUsefulBytes(task);
-    ids = new RecordBuffer(false, Math.clamp(task.getMemoryBytes(11), MIN_SORT_BYTES, usefulBytes));
+    ids =
+        new RecordBuffer(
+            task.getBufferManager(),
+            false,
+            Math.clamp(task.getMemoryBytes(votes == null ? 11 : 7), MIN_SORT_BYTES, usefulBytes));
+  }
+
+  void startPartition(int partition) {
+    if (votes != null) {
+      votes.startPartition(partition);
+      minCachedNumber = ids.getCount();
+    }
   }
 
   /** Adds records (source id, target id). */
   @Override
-  public void addBatch(RecordBatch batch) throws IOException {
-    finishChunkIfFull(2 * batch.count);
-    convertIdsToNumbers(groupSources, groupKeys(batch.keys, batch.count));
-    expandGroups(batch.keys, batch.count);
-    convertIdsToNumbers(batch.values, batch.count);
-    chunks.addBatch(batch);
+  public void addRows(RowBatch rows) throws IOException {
+    finishChunkIfFull(rows.rowCount + rows.count);
+    convertIdsToNumbers(rows.keys, rows.rowCount);
+    convertIdsToNumbers(rows.values, rows.count);
+    if (votes != null) {
+      votes.addEdges(rows.keys, rows.rowCount, ids.getCount());
+    }
+    chunks.addRows(rows);
   }
 
   /** Adds the keys as vertices. */
   void addVertexBatch(RecordBatch batch) throws IOException {
     finishChunkIfFull(batch.count);
     convertIdsToNumbers(batch.keys, batch.count);
+    if (votes != null) {
+      votes.addVertices(ids.getCount());
+    }
   }
 
   /** Adds the chunk, unless it is empty, to the task's result. */
@@ -81,10 +107,15 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
     }
     ids.sortRecords(false);
     try (RunWriter distinctIds = new RunWriter(task, chunks.getRunMemoryBytes(ids.getCount()))) {
-      chunks.finishChunk(ids.getCount(), sink -> rankIds(distinctIds, sink));
+      BatchSink rankedIds = votes == null ? distinctIds : _ -> {};
+      chunks.finishChunk(ids.getCount(), sink -> rankIds(rankedIds, sink));
+      if (votes != null) {
+        votes.scanVotes(ids, distinctIds);
+      }
       result.addIdRuns(distinctIds.commitRun());
     }
     ids.clearRecords();
+    minCachedNumber = 0;
     Arrays.fill(slots, -1);
   }
 
@@ -101,7 +132,7 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
   }
 
   /** Writes records (id, rank) to {@code distinctIds}, and (rank, number) to {@code numberSink}. */
-  private void rankIds(RunWriter distinctIds, BatchSink numberSink) throws IOException {
+  private void rankIds(BatchSink distinctIds, BatchSink numberSink) throws IOException {
     RecordBatch batch = new RecordBatch();
     long previousId = ~ids.getKey(0);
     long idCount = 0;
@@ -132,33 +163,12 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
     return previousId;
   }
 
-  /** Replaces each key by the index of its group of equal keys, and returns the group count. */
-  private int groupKeys(long[] keys, int count) {
-    long previousKey = keys[0];
-    int group = 0;
-    for (int index = 0; index < count; index++) {
-      group += countDifference(keys[index], previousKey);
-      previousKey = keys[index];
-      groupSources[group] = previousKey;
-      keys[index] = group;
-    }
-    return group + 1;
-  }
-
-  private void expandGroups(long[] keys, int count) {
-    for (int index = 0; index < count; index++) {
-      keys[index] = groupSources[(int) keys[index]];
-    }
-  }
-
   private void convertIdsToNumbers(long[] column, int count) {
     int firstNumber = ids.getCount();
     computeSlots(column, count);
     prefetchSlots(count);
-    lookUpIds(column, count, firstNumber);
-    numberNewIds(firstNumber, collectNewIds(column, count, firstNumber));
+    numberNewIds(firstNumber, lookUpIds(column, count, firstNumber));
     ids.tryAddRecords(newIds, 0, newIds.count);
-    System.arraycopy(numbers, 0, column, 0, count);
   }
 
   private void computeSlots(long[] column, int count) {
@@ -179,29 +189,24 @@ final class IdChunkBuilder implements BatchSink, AutoCloseable {
     prefetchedBits = bits;
   }
 
-  /** Has no branch, because hits are unpredictable. */
-  private void lookUpIds(long[] column, int count, int firstNumber) {
+  /**
+   * Collects the new ids, and returns their count. Has no branch, because hits are unpredictable.
+   */
+  private int lookUpIds(long[] column, int count, int firstNumber) {
     long[] table = slots;
-    long nextNumber = firstNumber;
+    long[] newKeys = newIds.keys;
+    int newCount = 0;
     for (int index = 0; index < count; index++) {
       long id = column[index];
       int slot = slotIndexes[index];
       long cachedNumber = table[slot + 1];
-      long missMask = -countDifference(table[slot], id) | cachedNumber >> 63;
-      long number = cachedNumber ^ ((cachedNumber ^ nextNumber) & missMask);
-      nextNumber -= missMask;
+      long missMask = -countDifference(table[slot], id) | (cachedNumber - minCachedNumber) >> 63;
+      long number = cachedNumber ^ ((cachedNumber ^ (firstNumber + newCount)) & missMask);
+      newKeys[newCount] = id;
+      newCount -= (int) missMask;
       table[slot] = id;
       table[slot + 1] = number;
-      numbers[index] = number;
-    }
-  }
-
-  private int collectNewIds(long[] column, int count, long firstNumber) {
-    long[] keys = newIds.keys;
-    int newCount = 0;
-    for (int index = 0; index < count; index++) {
-      keys[newCount] = column[index];
-      newCount += (int) ((firstNumber + newCount - 1 - numbers[index]) >>> 63);
+      column[index] = number;
     }
     return newCount;
   }

@@ -1,19 +1,24 @@
 package org.lorvik.engine.preparation.layout;
 
+import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.preparation.task.SectionWriter;
 
 /** An off-heap list of one partition's (row, value, weight bits), such as its edges. */
 final class EntryList implements AutoCloseable {
+  private final BufferManager manager;
   private final boolean isWeighted;
-  private NativeBuffer buffer = NativeBuffer.createEmpty();
+  private NativeBuffer buffer;
   private long capacity;
   private int count;
 
   /** Unless {@code isWeighted}, every weight is 1. */
-  EntryList(boolean isWeighted) {
+  EntryList(BufferManager manager, boolean isWeighted) {
+    this.manager = manager;
+    buffer = NativeBuffer.createEmpty();
     this.isWeighted = isWeighted;
   }
 
@@ -33,6 +38,19 @@ final class EntryList implements AutoCloseable {
     count = (int) newCount;
   }
 
+  /** Appends (key - {@code firstKey}, value) for each record. */
+  void addRecords(RecordBatch batch, long firstKey) {
+    int start = count;
+    setCount((long) start + batch.count);
+    Columns columns = getColumns().skipEntries(start);
+    long[] keys = batch.keys;
+    long[] values = batch.values;
+    long[] weights = batch.weights;
+    for (int index = 0, end = batch.count; index < end; index++) {
+      columns.setEntry(index, (int) (keys[index] - firstKey), values[index], weights[index]);
+    }
+  }
+
   /**
    * Returns the entries, which are valid until the list grows. The JIT compiler reads a field again
    * after each off-heap access, but keeps the fields of this new record in registers.
@@ -50,7 +68,7 @@ final class EntryList implements AutoCloseable {
 
   private void growBuffer(long newCapacity) {
     long entryBytes = Integer.BYTES + (isWeighted ? 2L : 1L) * Long.BYTES;
-    NativeBuffer larger = NativeBuffer.allocate(newCapacity * entryBytes);
+    NativeBuffer larger = manager.allocateBuffer(newCapacity * entryBytes);
     Columns oldColumns = getColumns();
     try (NativeBuffer _ = buffer) {
       buffer = larger;

@@ -2,8 +2,11 @@ package org.lorvik.engine.preparation.layout;
 
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.SectionPacker;
-import org.lorvik.engine.preparation.sort.RecordBatch;
+import org.lorvik.engine.preparation.sort.RowBatch;
+import org.lorvik.engine.preparation.sort.RowSink;
+import org.lorvik.engine.preparation.sort.RunWriter;
 import org.lorvik.engine.preparation.task.PreparationTask;
 import org.lorvik.engine.preparation.task.SectionWriter;
 import org.lorvik.engine.proto.LayoutKey;
@@ -14,29 +17,47 @@ import org.lorvik.engine.proto.SortedRun;
 
 /**
  * Writes the export slots of a task's partitions, in order, and shuffles (target index, provisional
- * slot) for every direct edge and partial.
+ * slot) for every direct edge and partial. It also retains, in one run, the edges that {@link
+ * RowStage} needs: (source index, local target) for the local ones, or (source index, target index)
+ * for all of a mirrored layout.
  */
-public final class ExportWriter implements AutoCloseable {
+public final class ExportWriter implements RowSink, AutoCloseable {
   private final long[] firstIndexes;
   private final SectionWriter writer;
   private final EntryList remoteEdges;
   private final ExportBuilder builder;
-  private final SectionPacker section = new SectionPacker();
+  private final SectionPacker section;
   private final PartitionShuffle references;
+  private final PreparationTask task;
+  private final EdgeSplitter splitter = new EdgeSplitter();
+  private final EntrySorter sorter;
+  private final @Nullable HubSampler hubSampler;
+  private long partitionEdgeCount;
+  private int partition;
+  private @Nullable RunWriter retainedEdges;
   private long nextSlot;
 
   /** The references take {@code memoryShare} sixteenths of the task's memory. */
   public ExportWriter(PreparationTask task, long[] firstIndexes, long edgeCount, int memoryShare)
       throws IOException {
+    section = new SectionPacker(task.getBufferManager());
     PreparationState state = task.getState();
     LayoutKey key = state.getLayoutKey();
+    this.task = task;
+    partition = task.getFirstItem();
     this.firstIndexes = firstIndexes;
     nextSlot = getProvisionalFirstSlot(state, firstIndexes, task.getTaskIndex());
-    remoteEdges = new EntryList(key.getWeighted());
+    remoteEdges = new EntryList(task.getBufferManager(), key.getWeighted());
+    sorter = new EntrySorter(task.getBufferManager(), key.getWeighted());
     builder =
         new ExportBuilder(
+            task.getBufferManager(),
             key,
             key.getCounted() ? new HubTargets(firstIndexes, state.getHubPartitionsList()) : null);
+    hubSampler =
+        key.getCounted() && state.getHubPartitionsCount() == 0
+            ? new HubSampler(state, firstIndexes)
+            : null;
     references =
         new PartitionShuffle(task, firstIndexes, key.getWeighted(), edgeCount, memoryShare);
     try {
@@ -59,48 +80,60 @@ public final class ExportWriter implements AutoCloseable {
     return firstIndexes[state.getTaskBounds(taskIndex)] + taskIndex * maxPartialCount;
   }
 
-  /** Adds the next sorted records (source index, target index) of {@code partition}. */
-  public void addBatch(int partition, RecordBatch edges) {
-    long minIndex = firstIndexes[partition];
-    long maxIndex = firstIndexes[partition + 1] - 1;
-    int count = remoteEdges.getCount();
-    remoteEdges.setCount((long) count + edges.count);
-    EntryList.Columns columns = remoteEdges.getColumns();
-    for (int index = 0, end = edges.count; index < end; index++) {
-      long target = edges.values[index];
-      columns.setEntry(count, (int) (edges.keys[index] - minIndex), target, edges.weights[index]);
-      count += (int) (((target - minIndex) | (maxIndex - target)) >>> 63);
+  /**
+   * Adds rows (source index, target indexes) of the current partition. In a weighted layout they
+   * are ordered by source, target and weight.
+   */
+  @Override
+  public void addRows(RowBatch rows) throws IOException {
+    partitionEdgeCount += rows.count;
+    splitter.splitRows(rows, firstIndexes[partition], firstIndexes[partition + 1], remoteEdges);
+    RowBatch retained =
+        PartitionEdges.isMirrored(task.getState().getLayoutKey()) ? rows : splitter.localRows;
+    if (retained.count > 0) {
+      if (retainedEdges == null) {
+        retainedEdges = RunWriter.createForLocalReader(task, task.getMemoryBytes(16));
+      }
+      retainedEdges.addRows(retained);
     }
-    remoteEdges.setCount(count);
   }
 
-  /** Adds all edges of the next partition. */
-  void addEdges(PartitionEdges edges) {
-    edges.listEdges(PartitionEdges.Scope.REMOTE, remoteEdges);
-  }
-
-  public void finishPartition(int partition) throws IOException {
+  /** Writes the current partition, and starts the next one. */
+  public void finishPartition() throws IOException {
     int vertexCount = (int) (firstIndexes[partition + 1] - firstIndexes[partition]);
+    sorter.sortByRow(remoteEdges, vertexCount);
+    if (hubSampler != null) {
+      hubSampler.addPartition(partition, partitionEdgeCount, remoteEdges);
+    }
+    partitionEdgeCount = 0;
     long slotCount = builder.buildExports(remoteEdges, vertexCount, section, nextSlot, references);
     writer.writePackedSection(section, SectionKind.EXPORTS, partition, slotCount);
+    partition++;
     nextSlot += slotCount;
     remoteEdges.setCount(0);
   }
 
   /** Returns a result with the sections and the runs of references. */
-  public PreparationResult commitFiles() throws IOException {
+  public PreparationResult.Builder commitFiles() throws IOException {
     List<SortedRun> runs = references.finishRuns();
-    return writer.commitFile().addAllEdgeRuns(runs).build();
+    PreparationResult.Builder result = writer.commitFile().addAllEdgeRuns(runs);
+    if (retainedEdges != null) {
+      result.addRetainedEdgeRuns(retainedEdges.commitRun());
+    }
+    return hubSampler == null ? result : result.mergeFrom(hubSampler.getSamples());
   }
 
   @Override
   public void close() throws IOException {
     freeBuffers();
-    writer.close();
+    try (RunWriter _ = retainedEdges) {
+      writer.close();
+    }
   }
 
   private void freeBuffers() {
     remoteEdges.close();
+    sorter.close();
     builder.close();
     section.close();
     references.close();

@@ -1,12 +1,9 @@
 package org.lorvik.engine.preparation.order;
 
-import java.io.IOException;
 import java.util.Objects;
+import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
-import org.lorvik.engine.preparation.sort.BatchSink;
-import org.lorvik.engine.preparation.sort.RecordBatch;
-import org.lorvik.engine.preparation.sort.RecordSink;
 
 /** An off-heap array of int64. */
 final class LongArray implements AutoCloseable {
@@ -14,20 +11,19 @@ final class LongArray implements AutoCloseable {
   private long address;
   private int length;
 
-  /** Takes ownership of {@code buffer}. */
-  LongArray(NativeBuffer buffer) {
+  private LongArray(NativeBuffer buffer) {
     this.buffer = buffer;
     address = buffer.getAddress();
     length = Math.toIntExact(buffer.getSize() / Long.BYTES);
   }
 
   /** Creates an uninitialized array. */
-  LongArray(int length) {
-    this(NativeBuffer.allocate((long) length * Long.BYTES));
+  LongArray(BufferManager manager, int length) {
+    this(manager.allocateBuffer((long) length * Long.BYTES));
   }
 
-  LongArray(int length, long initialValue) {
-    this(NativeBuffer.allocateLongs(length, initialValue));
+  LongArray(BufferManager manager, int length, long initialValue) {
+    this(manager.allocateLongs(length, initialValue));
   }
 
   NativeBuffer getBuffer() {
@@ -51,7 +47,7 @@ final class LongArray implements AutoCloseable {
               (maxLength == Integer.MAX_VALUE ? 2L : 16L) * length,
               minLength,
               Math.max(minLength, maxLength));
-      NativeBuffer newBuffer = NativeBuffer.allocate((long) newLength * Long.BYTES);
+      NativeBuffer newBuffer = buffer.getManager().allocateBuffer((long) newLength * Long.BYTES);
       NativeMemory.copyBytes(address, newBuffer.getAddress(), (long) length * Long.BYTES);
       buffer.close();
       buffer = newBuffer;
@@ -93,27 +89,21 @@ final class LongArray implements AutoCloseable {
     NativeMemory.setLong(address, Objects.checkIndex(index, length), value);
   }
 
-  /** Copies the first {@code count} of {@code values} to the elements from {@code first} on. */
-  void setValues(int first, long[] values, int count) {
+  /**
+   * Copies {@code count} of {@code values}, from {@code start} on, to the elements from {@code
+   * first} on.
+   */
+  void setValues(int first, long[] values, int start, int count) {
     Objects.checkFromIndexSize(first, count, length);
     for (int index = 0; index < count; index++) {
-      NativeMemory.setLong(address, first + index, values[index]);
+      NativeMemory.setLong(address, first + index, values[start + index]);
     }
   }
 
-  /** Sets the element {@code key - firstKey} to the value of each record. */
-  void scatterRecords(RecordBatch batch, long firstKey) {
-    for (int index = 0; index < batch.count; index++) {
-      setValue((int) (batch.keys[index] - firstKey), batch.values[index]);
-    }
-  }
-
-  /** Scans the records ({@code firstKey} + index, element). */
-  void scanRecords(long firstKey, BatchSink sink) throws IOException {
-    RecordBatch batch = new RecordBatch();
-    for (int first = 0; first < length; first += RecordBatch.CAPACITY) {
-      fillBatch(first, firstKey, batch);
-      sink.addBatch(batch);
+  /** Replaces each of the first {@code count} indexes in {@code column} by its element. */
+  void gatherValues(long[] column, int count) {
+    for (int index = 0; index < count; index++) {
+      column[index] = getValue((int) column[index]);
     }
   }
 
@@ -121,14 +111,6 @@ final class LongArray implements AutoCloseable {
   public void close() {
     if (!buffer.isClosed()) {
       buffer.close();
-    }
-  }
-
-  private void fillBatch(int first, long firstKey, RecordBatch batch) {
-    batch.count = Math.min(RecordBatch.CAPACITY, length - first);
-    for (int index = 0; index < batch.count; index++) {
-      batch.setRecord(
-          index, firstKey + first + index, getValue(first + index), RecordSink.UNIT_WEIGHT);
     }
   }
 }

@@ -5,22 +5,29 @@ import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
 import org.lorvik.engine.graph.BitPacking;
+import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 
 /** A stable radix sort of off-heap words, which works on heap arrays that fit in the L2 cache. */
-final class WordSort implements AutoCloseable {
+public final class WordSort implements AutoCloseable {
   private static final int MAX_DIGIT_BITS = 11;
   private static final int MAX_TOP_DIGIT_BITS = 7;
   private static final int MAX_CHUNK_COUNT = 1 << 16;
   private static final int BUCKET_COUNT_SHIFT = 14;
 
+  private final BufferManager manager;
   private final int[] positions = new int[1 << MAX_DIGIT_BITS];
   private long[] chunk = new long[0];
   private long[] otherChunk = new long[0];
-  private NativeBuffer scratch = NativeBuffer.allocate(0);
+  private NativeBuffer scratch;
   private long resultAddress;
   private int firstBit;
+
+  public WordSort(BufferManager manager) {
+    this.manager = manager;
+    scratch = manager.allocateBuffer(0);
+  }
 
   /**
    * Copies {@code count} off-heap words from index {@code first} to the start of {@code target}.
@@ -45,7 +52,7 @@ final class WordSort implements AutoCloseable {
    * Passes the words through {@code conversion}, and sorts the results by their bits from {@code
    * newFirstBit} up to {@code endBit}.
    */
-  void sortWords(
+  public void sortWords(
       NativeBuffer words,
       int count,
       int newFirstBit,
@@ -56,7 +63,7 @@ final class WordSort implements AutoCloseable {
       otherChunk = new long[chunk.length];
     }
     if (count > chunk.length && scratch.getSize() < words.getSize()) {
-      NativeBuffer larger = NativeBuffer.allocate(words.getSize());
+      NativeBuffer larger = manager.allocateBuffer(words.getSize());
       scratch.close();
       scratch = larger;
     }

@@ -19,7 +19,7 @@ import org.lorvik.storage.Durability;
  * Merges the chunks' ids into one dictionary file per range, and writes their {@link IdPositions}.
  */
 public final class StringSortStage implements PreparationStage {
-  private static final int DICTIONARY_BLOCK_BYTES = 32 << 10;
+  public static final int DICTIONARY_BLOCK_BYTES = 32 << 10;
 
   static NextStep planStage(PreparationState.Builder state) {
     state.setPhase(PreparationPhase.SORT_STRING_IDS);
@@ -63,7 +63,11 @@ public final class StringSortStage implements PreparationStage {
     String location = state.getDestination().getDataDirectory() + "/" + name;
     try (StringFileWriter writer =
         new StringFileWriter(
-            task.getStorage(), location, Durability.DURABLE, DICTIONARY_BLOCK_BYTES)) {
+            task.getBufferManager(),
+            task.getStorage(),
+            location,
+            Durability.DURABLE,
+            DICTIONARY_BLOCK_BYTES)) {
       merger.mergeStrings(
           (bytes, length, origin) -> {
             if (!writer.isLastString(bytes, length)) {

@@ -6,6 +6,7 @@ import org.lorvik.engine.coordinator.metadata.ClusterState;
 import org.lorvik.engine.coordinator.metadata.ReplicatedJob;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.CoordinatorMessage;
+import org.lorvik.engine.proto.ProgramSpec;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerInfo;
 
@@ -39,24 +40,39 @@ public final class JobMessages {
         .build();
   }
 
+  /**
+   * Returns the program as it runs. A redo must reproduce the digests that an earlier release has
+   * recorded.
+   */
+  public static ProgramSpec buildProgram(ReplicatedJob job) {
+    ProgramSpec program = job.getSpec().getRun().getProgram();
+    return job.getMetadataVersion().roundsMessages()
+        ? program
+        : program.toBuilder().setFullPrecision(true).setHashesSingleSends(true).build();
+  }
+
   public Configure.Builder createConfiguration() {
     Configure.Builder configuration =
         Configure.newBuilder()
             .setRun(job.getSpec().getRun())
             .setGraphDescriptor(job.getGraph().getGraphDescriptor());
-    if (!job.getMetadataVersion().roundsMessages()) {
-      // A redo must reproduce the digests that an earlier release has recorded.
-      configuration.getRunBuilder().getProgramBuilder().setFullPrecision(true);
-    }
+    configuration.getRunBuilder().setProgram(buildProgram(job));
     if (job.getGraph().hasProgramHeap()) {
       configuration.setProgramHeap(job.getGraph().getProgramHeap());
     }
-    return job.hasCheckpoint() ? configuration.setCheckpoint(job.getCheckpoint()) : configuration;
+    return configuration;
   }
 
-  /** Returns a configuration with {@code shards} and the addresses of their owners. */
+  /** Returns a configuration with {@code shards}, without worker ids, and their owners. */
   public Configure.Builder createConfiguration(List<ShardAssignment> shards) {
-    return createConfiguration().addAllShards(shards).addAllOwners(listAddresses(shards));
+    return createConfiguration()
+        .addAllShards(removeWorkerIds(shards))
+        .addAllOwners(listAddresses(shards));
+  }
+
+  /** Workers identify each other by incarnation, and compare the shards of different messages. */
+  public static List<ShardAssignment> removeWorkerIds(List<ShardAssignment> shards) {
+    return shards.stream().map(shard -> shard.toBuilder().clearWorkerId().build()).toList();
   }
 
   /** Returns the owners of {@code shards}, with only their incarnations, addresses and domains. */
