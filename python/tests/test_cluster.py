@@ -98,6 +98,20 @@ def test_suspends_and_resumes_job(client: lorvik.Client, edges: Path, tmp_path: 
     assert job.wait_for_completion(timeout=120).superstep == 10
 
 
+def test_graph_jobs_take_priority_and_worker_limit(
+    client: lorvik.Client, edges: Path, tmp_path: Path
+) -> None:
+    """Each job reads the previous one's output, so its higher priority must not let it pass."""
+    graph, updated = tmp_path / "graph", tmp_path / "updated"
+    jobs = [
+        client.submit_import(input=edges, output=graph, priority=1, max_workers=1),
+        client.submit_update(graph, output=updated, add_edges=edges, priority=2, max_workers=2),
+        client.submit_export(updated, output=tmp_path / "out", priority=3, max_workers=3),
+    ]
+    statuses = [job.wait_for_completion(timeout=120) for job in jobs]
+    assert [(each.priority, each.max_workers) for each in statuses] == [(1, 1), (2, 2), (3, 3)]
+
+
 def test_follows_job_through_failover(
     cluster: Path,
     client: lorvik.Client,

@@ -104,6 +104,8 @@ class Client:
         output: Location,
         fields: Mapping[str, object] | None = None,
         name: str = "",
+        priority: int = 0,
+        max_workers: int | None = None,
         submission_key: str | None = None,
     ) -> Job:
         """Imports an edge list, or filters or repartitions a stored graph.
@@ -111,7 +113,9 @@ class Client:
         `fields` sets other fields of the API's InputSpec, such as `options.filter`.
         """
         action = {"location": _resolve_location(input)}
-        return self._submit_action("import_graph", action, output, fields, name, submission_key)
+        return self._submit_action(
+            "import_graph", action, output, fields, name, submission_key, priority, max_workers
+        )
 
     def submit_contraction(
         self,
@@ -122,12 +126,16 @@ class Client:
         mapping: Location | None = None,
         fields: Mapping[str, object] | None = None,
         name: str = "",
+        priority: int = 0,
+        max_workers: int | None = None,
         submission_key: str | None = None,
     ) -> Job:
         """Merges the vertices with the same host, domain, or label in the table `mapping`."""
         tables = _describe_tables(mapping=mapping)
         action = {"location": _resolve_location(graph), "by": by or "", **tables}
-        return self._submit_action("contract_graph", action, output, fields, name, submission_key)
+        return self._submit_action(
+            "contract_graph", action, output, fields, name, submission_key, priority, max_workers
+        )
 
     def submit_update(
         self,
@@ -138,12 +146,16 @@ class Client:
         remove_edges: Location | None = None,
         fields: Mapping[str, object] | None = None,
         name: str = "",
+        priority: int = 0,
+        max_workers: int | None = None,
         submission_key: str | None = None,
     ) -> Job:
         """Writes a copy of `graph` without `remove_edges`, and then with `add_edges`."""
         tables = _describe_tables(add_edges=add_edges, remove_edges=remove_edges)
         action = {"location": _resolve_location(graph), **tables}
-        return self._submit_action("update_graph", action, output, fields, name, submission_key)
+        return self._submit_action(
+            "update_graph", action, output, fields, name, submission_key, priority, max_workers
+        )
 
     def submit_export(
         self,
@@ -152,11 +164,15 @@ class Client:
         output: Location,
         output_format: Literal["tsv", "csv", "parquet"] = "tsv",
         name: str = "",
+        priority: int = 0,
+        max_workers: int | None = None,
         submission_key: str | None = None,
     ) -> Job:
         """Writes `graph` as an edge list."""
         action = {"location": _resolve_location(graph), "output_format": output_format}
-        return self._submit_action("export_graph", action, output, None, name, submission_key)
+        return self._submit_action(
+            "export_graph", action, output, None, name, submission_key, priority, max_workers
+        )
 
     def _submit_action(
         self,
@@ -166,8 +182,8 @@ class Client:
         fields: Mapping[str, object] | None,
         name: str,
         submission_key: str | None,
-        priority: int = 0,
-        max_workers: int | None = None,
+        priority: int,
+        max_workers: int | None,
     ) -> Job:
         # A parent sorts before its dotted children, so it cannot replace them.
         for path, value in sorted((fields or {}).items()):
