@@ -65,7 +65,13 @@ public final class TaskBounds {
     // Each task with string ids sorts and shuffles the ids that it shares with other tasks.
     int waveCount =
         state.getPhase() == PreparationPhase.READ_STRING_INPUT ? MIN_WAVE_COUNT : MAX_WAVE_COUNT;
-    int taskCount = chooseTaskCount(context, state.getEdgeCount(), waveCount);
+    return assignTasks(
+        state, chooseTaskCount(context, state.getEdgeCount(), waveCount), itemCount, costs);
+  }
+
+  /** Like the other overload, with at most {@code taskCount} tasks. */
+  public static NextStep.RunStage assignTasks(
+      PreparationState.Builder state, int taskCount, int itemCount, IntToLongFunction costs) {
     double totalCost = IntStream.range(0, itemCount).mapToLong(costs).sum();
     state.clearTaskBounds().addTaskBounds(0);
     long costBefore = 0;

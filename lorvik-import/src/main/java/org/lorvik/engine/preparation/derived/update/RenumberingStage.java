@@ -40,8 +40,8 @@ public final class RenumberingStage implements DerivationStage {
     DerivationStageState.Builder stage = DerivationTask.getStageBuilder(state).clearFirstEdges();
     NextStep next =
         TaskBounds.assignTasks(
-            planner.task.getContext(),
             state,
+            planner.chooseTaskCount(),
             firstEdges.length - 1,
             partition ->
                 1

@@ -58,8 +58,8 @@ public final class VertexMergeStage implements DerivationStage {
     long[] firstRanks = graph.getIdMap().getFirstRanks();
     NextStep next =
         TaskBounds.assignTasks(
-            planner.task.getContext(),
             state,
+            planner.chooseTaskCount(),
             graph.getPartitionCount(),
             range -> firstRanks[range + 1] - firstRanks[range]);
     // Until the partitions are known, this only sets the task count of the stages that read the

@@ -60,6 +60,6 @@ public final class VoteStage implements DerivationStage {
         .clearResponseRuns()
         .clearSlices();
     return TaskBounds.assignTasks(
-        planner.task.getContext(), state, planner.getGraph().getPartitionCount(), _ -> 1);
+        state, planner.chooseTaskCount(), planner.getGraph().getPartitionCount(), _ -> 1);
   }
 }
