@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.proto.StringFile;
 import org.lorvik.engine.proto.StringIndex;
@@ -19,6 +20,26 @@ import org.lorvik.storage.Storage;
  * Converts between a graph's string ids and its vertex ids, their sorted positions. Thread-safe.
  */
 public final class StringDictionary implements ResultColumn.StringDecoder {
+  /** Reads strings by id without a cache, which is fast while the ids ascend. Not thread-safe. */
+  public final class Scanner {
+    private @Nullable StringCursor cursor;
+    private int file;
+
+    private Scanner() {}
+
+    /** Requires a vertex id. */
+    public byte[] readString(long id) throws IOException {
+      if (cursor == null
+          || id < firstIds[file] + Math.max(0, cursor.getPosition())
+          || id >= firstIds[file + 1]) {
+        file = RangeBounds.findRange(firstIds, 0, files.size(), id);
+        cursor = openCursor(file);
+      }
+      cursor.advanceToPosition(id - firstIds[file]);
+      return Arrays.copyOf(cursor.getBytes(), cursor.getLength());
+    }
+  }
+
   private static final long MAX_WINDOW_BYTES = 1 << 20;
 
   // Bounds the heap of the cached strings, each of which takes its length and an entry.
@@ -53,6 +74,10 @@ public final class StringDictionary implements ResultColumn.StringDecoder {
       firstIds[file + 1] = firstIds[file] + files.get(file).getStringCount();
     }
     return firstIds;
+  }
+
+  public Scanner createScanner() {
+    return new Scanner();
   }
 
   /** Returns the length of the longest string, or 0 if the graph does not record it. */

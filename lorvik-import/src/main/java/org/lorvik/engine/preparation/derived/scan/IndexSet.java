@@ -103,8 +103,14 @@ final class IndexSet implements AutoCloseable {
   }
 
   void convertToOrdinals(long[] column, int count) {
+    long previous = -1;
+    long ordinal = 0;
     for (int index = 0; index < count; index++) {
-      column[index] = getOrdinal(column[index]);
+      if (column[index] != previous) {
+        previous = column[index];
+        ordinal = getOrdinal(previous);
+      }
+      column[index] = ordinal;
     }
   }
 

@@ -3,7 +3,6 @@ package org.lorvik.engine.preparation.derived.scan;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.util.Arrays;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -47,21 +46,12 @@ public final class MappedEdges implements AutoCloseable {
       }
       startSlice(slices.next());
     }
-    IndexSet set = endpoints;
-    long address = values.getAddress();
-    for (int start = 0, end; start < batch.count; start = end) {
-      end = batch.findKeyEnd(start, batch.count);
-      Arrays.fill(
-          batch.keys,
-          start,
-          end,
-          NativeMemory.getLong(
-              address, set == null ? batch.keys[start] : set.getOrdinal(batch.keys[start])));
+    if (endpoints != null) {
+      endpoints.convertToOrdinals(batch.keys, batch.count);
+      endpoints.convertToOrdinals(batch.values, batch.count);
     }
-    if (set != null) {
-      set.convertToOrdinals(batch.values, batch.count);
-    }
-    gatherValues(batch.values, batch.count, address);
+    gatherValues(batch.keys, batch.count, values.getAddress());
+    gatherValues(batch.values, batch.count, values.getAddress());
     return true;
   }
 

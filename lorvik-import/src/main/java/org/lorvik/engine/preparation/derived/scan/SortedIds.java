@@ -1,10 +1,10 @@
 package org.lorvik.engine.preparation.derived.scan;
 
+import java.util.Scanner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.graph.IdMap;
 import org.lorvik.engine.graph.RangeBounds;
@@ -20,57 +20,38 @@ import org.lorvik.engine.preparation.table.JoinedTable;
  * neighborhood of the last rank, so ascending ranks are cheap.
  */
 public final class SortedIds implements AutoCloseable {
-  private static final int MAX_BATCH_LENGTH = 1 << 14;
-  private static final int MAX_BATCH_BYTES = 4 << 20;
-
   private final StoredGraph graph;
   private final long[] firstRanks;
-  private final @Nullable StringDictionary dictionary;
+  private final StringDictionary.@Nullable Scanner strings;
   private IdMap.@Nullable Range ids;
   private @Nullable VertexTable vertices;
   private int range;
-  private byte[][] keys = new byte[0][];
-  private long firstKeyRank = -1;
 
   public SortedIds(StoredGraph graph) {
     this.graph = graph;
     firstRanks = graph.getIdMap().getFirstRanks();
-    dictionary = graph.getDictionary();
+    StringDictionary dictionary = graph.getDictionary();
+    strings = dictionary == null ? null : dictionary.createScanner();
   }
 
-  /** Returns the vertex's {@link IdKeys key}, which is read-only. */
+  /** Returns the vertex's {@link IdKeys key}. */
   public byte[] getKey(long rank) throws IOException {
-    if (rank < firstKeyRank || rank >= firstKeyRank + keys.length) {
-      keys =
-          dictionary == null
-              ? new byte[][] {
-                IdKeys.encodeId(
-                    selectRange(rank).getId(getPosition(rank)),
-                    graph.getProperties().getUnsignedIds())
-              }
-              : readStrings(dictionary, rank);
-      firstKeyRank = rank;
-    }
-    return keys[(int) (rank - firstKeyRank)];
+    return strings != null
+        ? strings.readString(rank)
+        : IdKeys.encodeId(
+            selectRange(rank).getId(getPosition(rank)), graph.getProperties().getUnsignedIds());
   }
 
   /** Returns the vertex's id as the input spells it, for a message. */
   public String formatId(long rank) throws IOException {
     return JoinedTable.truncateId(
-        dictionary == null
+        strings == null
             ? graph.formatIntegerId(selectRange(rank).getId(getPosition(rank)))
             : new String(getKey(rank), UTF_8));
   }
 
   public long getIndex(long rank) throws IOException {
     return graph.getIdMap().isClustered() ? selectRange(rank).getIndex(getPosition(rank)) : rank;
-  }
-
-  /** Returns the keys of 1 to {@code maxCount} vertices from {@code rank} on. */
-  public byte[][] getKeys(long rank, int maxCount) throws IOException {
-    var _ = getKey(rank);
-    int offset = (int) (rank - firstKeyRank);
-    return Arrays.copyOfRange(keys, offset, Math.min(keys.length, offset + maxCount));
   }
 
   /**
@@ -122,14 +103,6 @@ public final class SortedIds implements AutoCloseable {
       vertices.close();
       vertices = null;
     }
-  }
-
-  /** Reads more strings than before if {@code rank} continues the previous batch. */
-  private byte[][] readStrings(StringDictionary strings, long rank) throws IOException {
-    int maxLength = Math.min(MAX_BATCH_LENGTH, MAX_BATCH_BYTES / (1 + strings.getMaxStringBytes()));
-    long length = rank == firstKeyRank + keys.length ? Math.min(maxLength, 16L * keys.length) : 1;
-    return strings.readStrings(
-        LongStream.range(rank, Math.min(graph.getVertexCount(), rank + length)).toArray());
   }
 
   private int getPosition(long rank) {

@@ -13,6 +13,8 @@ import org.lorvik.engine.preparation.sort.RecordBatch;
  * has none.
  */
 final class MergeInput implements AutoCloseable {
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+
   /**
    * Per vertex of the batch: the 64 bits of an integer id, its index, and its out-degree in id
    * order.
@@ -21,14 +23,14 @@ final class MergeInput implements AutoCloseable {
 
   final long firstLookupKey;
 
-  /** The batch's string ids, or none. */
-  byte[][] strings = new byte[0][];
+  /** The batch's ids if they are strings. */
+  final byte[][] strings = new byte[RecordBatch.CAPACITY][];
 
   int position;
 
   private final @Nullable SortedIds ids;
   private final long vertexCount;
-  private final boolean hasStringIds;
+  final boolean hasStringIds;
   private final boolean isUnsigned;
 
   /** The rank after the batch. */
@@ -74,8 +76,13 @@ final class MergeInput implements AutoCloseable {
     }
     getIds().readVertices(rank, endRank, batch);
     if (hasStringIds) {
-      strings = getIds().getKeys(rank, batch.count);
-      batch.count = strings.length;
+      int count = 0;
+      for (int byteCount = 0; count < batch.count && byteCount < MAX_BATCH_BYTES; count++) {
+        strings[count] = getIds().getKey(rank + count);
+        byteCount += strings[count].length;
+      }
+      batch.count = count;
+      Arrays.fill(strings, count, strings.length, new byte[0]);
     }
     batch.addToColumn(batch.keys, isUnsigned ? Long.MIN_VALUE : 0);
     rank += batch.count;

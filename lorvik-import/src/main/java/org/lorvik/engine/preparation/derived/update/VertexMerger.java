@@ -109,7 +109,7 @@ final class VertexMerger {
     long oldIndex = order <= 0 ? old.getIndex() : VertexMergeStage.NEW_VERTEX;
     vertices.setRecord(
         vertices.count++, position, input.batch.keys[input.position] + idOffset, oldIndex);
-    if (input.strings.length > 0) {
+    if (input.hasStringIds) {
       strings.add(input.strings[input.position]);
     }
     if (!isClustered) {
