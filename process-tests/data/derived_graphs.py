@@ -161,10 +161,10 @@ def faults_change_no_byte(directory, stack):
     run_job(cluster, "graph", "import", "--input", files, "--vertex-order", "clustered")
     commands = [
         (["graph", "update", graph, *changes], ["merge vertices", "renumber vertices", "merge edges"]),
-        (["graph", "contract", graph, "--by", "domain"], ["look up vertices", "read graph"]),
+        (["graph", "contract", graph, "--by", "domain"], ["number labels", "read graph"]),
         (["graph", "contract", graph, "--mapping", labels], ["label vertices"]),
         (["import", "--input", graph, "--filter", "weight>2", "--reverse"], ["read graph"]),
-        (["graph", "export", graph, "--output-format", "parquet"], ["export edges"]),
+        (["graph", "export", graph, "--output-format", "parquet"], ["look up vertices", "export edges"]),
     ]
 
     def hash_result(name, command):
