@@ -1,6 +1,5 @@
 package org.lorvik.engine.preparation.derived.scan;
 
-import java.util.Scanner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
