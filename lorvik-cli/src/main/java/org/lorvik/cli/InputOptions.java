@@ -99,7 +99,7 @@ final class InputOptions {
         .setField(path + ".vertex_file_location", vertexFileLocation)
         .setField(path + ".undirected", isUndirected);
     if (isReversed) {
-      request.setField(path + ".reverse", true);
+      request.setReverse(true);
     }
     if (!options.isEmpty()) {
       request.setField(path + ".options", options);

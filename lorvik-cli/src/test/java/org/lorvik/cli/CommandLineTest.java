@@ -56,6 +56,12 @@ final class CommandLineTest {
           import --input i --output unknown:///o         | unknown: is read-only
           generate ring --vertices 1 --edges 1 --output o | web, rmat, hub, grid
           cluster start --directory c --coordinators 2   | 1, 3 or 5
+          graph contract g --output o                    | exactly one of --by and --mapping
+          graph contract g --by host --mapping m --output o | exactly one of --by and --mapping
+          graph contract g --by site --output o          | host, domain
+          graph update g --output o                      | --add-edges or --remove-edges
+          graph update g --add-edges a --duplicate-weight sum --output o | requires --drop-duplicate-edges
+          graph export g --output-format json --output o | tsv, csv, parquet
           """)
   void badUsageExitsWithTwo(String arguments, String expectedMessage) {
     assertThat(executeCommand(arguments.replace("IO", "--input i --output o").split(" ", -1)))

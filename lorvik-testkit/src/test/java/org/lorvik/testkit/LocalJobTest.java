@@ -43,6 +43,19 @@ final class LocalJobTest {
   }
 
   @Test
+  void reversedJobFollowsEdgesBackwards() {
+    LocalResult result =
+        LocalJob.forProgram(ShortestPaths.class)
+            .addEdge(1, 2, 0.5)
+            .addEdge(2, 3, 2)
+            .setParameter("source", "3")
+            .setReverse(true)
+            .assertDeterministic();
+
+    assertThat(result.getDoubleValues()).isEqualTo(Map.of(1L, 2.5, 2L, 2.0, 3L, 0.0));
+  }
+
+  @Test
   void returnsValuesOfWeightedGraphWithIsolatedVertex() {
     LocalResult result =
         LocalJob.forProgram(ShortestPaths.class)
