@@ -46,6 +46,17 @@ FROM 'night2/host-ranks/*.parquet' JOIN (
   ) GROUP BY ALL
 ) USING (id);
 
+-- Against breadth-first searches of up to 8 hops. The bound is three standard errors.
+SELECT assert_true(count(*) = 200 AND sum(abs(value - exact)) / sum(exact) < 0.2, 'host centrality')
+FROM 'night2/host-centrality/*.parquet' JOIN (
+  WITH RECURSIVE paths(source, id, hops) AS (
+    SELECT source_host, target_host, 1 FROM host_links
+    UNION SELECT source, target_host, hops + 1 FROM paths JOIN host_links ON source_host = id WHERE hops < 8
+  )
+  SELECT id, sum(1 / hops) AS exact FROM (SELECT source, id, min(hops) AS hops FROM paths WHERE source <> id GROUP BY ALL)
+  GROUP BY id
+) USING (id);
+
 -- Each site should be nearly one community, and a community should have few sites.
 SELECT assert_true(avg((a.value = b.value)::INT) > 0.9 AND count(DISTINCT a.value) > 50, 'communities')
 FROM edges JOIN communities a ON a.id = source JOIN communities b ON b.id = target;

@@ -3,13 +3,13 @@ package org.lorvik.benchmarks.check;
 import static org.lorvik.benchmarks.check.PageRankCheck.DAMPING;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.proto.EdgeDirection;
-import org.lorvik.storage.FileStatus;
 
 /**
  * Hashes of some part files and sums over some partitions, which are stored as JSON and added up.
@@ -32,17 +32,15 @@ final class OutputSlice {
     hashesByFileName.put(fileName, hash);
   }
 
-  /** Adds the PageRank terms of {@code partitions}. */
-  void addPartitions(StoredOutput output, StoredGraph graph, PartitionRange partitions)
+  /** Adds the PageRank terms of {@code partitions}, whose missing {@code ranks} are NaN. */
+  void addPartitions(StoredGraph graph, PartitionRange partitions, double[] ranks)
       throws IOException {
     long[] firstIndexes = graph.getFirstVertexIndexes();
-    RankReader reader = new RankReader(graph, partitions);
-    for (FileStatus file : output.listPartFiles()) {
-      vertexCount += reader.readFile(output, file);
-    }
+    vertexCount += Arrays.stream(ranks).filter(rank -> !Double.isNaN(rank)).count();
     for (int partition = partitions.first(); partition < partitions.end(); partition++) {
-      addRanks(
-          graph, partition, reader.getRanks(firstIndexes[partition], firstIndexes[partition + 1]));
+      int start = (int) (firstIndexes[partition] - firstIndexes[partitions.first()]);
+      int end = (int) (firstIndexes[partition + 1] - firstIndexes[partitions.first()]);
+      addRanks(graph, partition, Arrays.copyOfRange(ranks, start, end));
     }
   }
 

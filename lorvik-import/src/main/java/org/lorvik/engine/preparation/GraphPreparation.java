@@ -32,6 +32,7 @@ import org.lorvik.engine.preparation.read.InputSplits;
 import org.lorvik.engine.preparation.read.InputStage;
 import org.lorvik.engine.preparation.read.StringRowStage;
 import org.lorvik.engine.preparation.table.JoinedTable;
+import org.lorvik.engine.preparation.table.SourceTopics;
 import org.lorvik.engine.preparation.table.TableInputStage;
 import org.lorvik.engine.preparation.table.TableJoinStage;
 import org.lorvik.engine.preparation.table.TableMatchStage;
@@ -94,7 +95,10 @@ public final class GraphPreparation implements StageRunner {
   @Override
   public StagePlan planNextStage(TaskContext context, Stage finishedStage, List<ByteString> results)
       throws IOException {
-    return translateExceptions(() -> planStage(context, finishedStage, results));
+    return translateExceptions(
+        () ->
+            SourceTopics.addTopics(
+                context, finishedStage, planStage(context, finishedStage, results)));
   }
 
   private StagePlan planStage(TaskContext context, Stage finishedStage, List<ByteString> results)
@@ -176,13 +180,13 @@ public final class GraphPreparation implements StageRunner {
     boolean hasNewRuns =
         state.getPhase() != PreparationPhase.MERGE_RUNS
             && (results.getEdgeRunsCount() > 0 || (hasChunks && results.getIdRunsCount() > 0));
-    // Only the positions of ids reach a clustering step through a shuffle. A stage that is repeated
+    // Only the ids of chunks reach a clustering step through a shuffle. A stage that is repeated
     // with its hubs reads no new run.
     return hasNewRuns
             && next instanceof NextStep.RunStage(var readerState)
             && readerState.getHubPartitionsCount() == state.getHubPartitionsCount()
             && (readerState.getPhase() != PreparationPhase.CLUSTER_VERTICES
-                || state.getPhase() == PreparationPhase.COLLECT_VERTICES)
+                || state.getPhase() == PreparationPhase.BUILD_CHUNKS)
         ? new NextStep.RunStage(MergeStage.insertMerge(planner, readerState))
         : next;
   }

@@ -86,7 +86,7 @@ class ClusteringTest {
             .ints(6000, -250, 250)
             .mapToObj(source -> source + " " + random.nextInt(300) + "\n")
             .collect(Collectors.joining());
-    InputSpec input = cluster.writeInput(text).toBuilder().setPartitionCount(200).build();
+    InputSpec input = cluster.writeInput(text).toBuilder().setPartitionCount(320).build();
 
     Map<String, ByteString> expected =
         cluster.readSections(prepareGraph(cluster, input, VERTEX_ORDER_CLUSTERED));
@@ -94,11 +94,10 @@ class ClusteringTest {
     cluster.stageListener = stage -> stageNames.add(stage.getName());
     cluster.threadCount = 130;
     cluster.taskMemoryBytes = 700;
-    cluster.useRemoteStorage();
 
     assertThat(cluster.readSections(prepareGraph(cluster, input, VERTEX_ORDER_CLUSTERED)))
         .isEqualTo(expected);
-    assertThat(stageNames).containsSequence("merge runs", "vote for partitions");
+    assertThat(stageNames).containsSequence("merge runs", "place vertices");
   }
 
   @Test
@@ -190,6 +189,24 @@ class ClusteringTest {
     for (int partition = 0; partition < 10; partition++) {
       assertThat(firstIndexes[partition + 1] - firstIndexes[partition]).isBetween(850L, 1150L);
     }
+  }
+
+  /**
+   * The hubs have more links than a task keeps, and the cost sample is a small part of the edges.
+   */
+  @Test
+  void crawlHasTheSameBytesWithOneTaskAndWithMany() throws IOException {
+    TestCluster cluster = new TestCluster();
+    InputSpec input = generateText(cluster, "crawl", "hashed", 20).build();
+    cluster.threadCount = 1;
+    Map<String, ByteString> expected =
+        cluster.readSections(prepareGraph(cluster, input, VERTEX_ORDER_CLUSTERED));
+    cluster.threadCount = 7;
+    cluster.taskMemoryBytes = 1 << 20;
+    cluster.useRemoteStorage();
+
+    assertThat(cluster.readSections(prepareGraph(cluster, input, VERTEX_ORDER_CLUSTERED)))
+        .isEqualTo(expected);
   }
 
   /** The longest rows are split, and most are longer than a sample. */

@@ -45,6 +45,11 @@ final class JobSpecParser {
     checkCondition(
         NAME_PATTERN.matcher(spec.getName()).matches(),
         "name must have at most 200 characters, and no control character");
+    checkNonNegative("max_workers", spec.getMaxWorkers());
+    checkCondition(
+        spec.getMaxWorkers() == 0 || spec.getMaxWorkers() >= spec.getRun().getMinWorkers(),
+        "min_workers %d exceeds max_workers %d"
+            .formatted(spec.getRun().getMinWorkers(), spec.getMaxWorkers()));
     spec.setOutputLocation(
         Locations.normalizeWritableLocation(
             normalizeLocation("output_location", spec.getOutputLocation())));
@@ -157,6 +162,9 @@ final class JobSpecParser {
   }
 
   private static void normalizeTables(ProgramSpec.Builder program) {
+    checkCondition(
+        program.getSourceTopicsCount() == 0,
+        "source_topics cannot be set; the topics are those of source_file");
     checkOptions(() -> VertexTableInput.checkOptions(program.getSourceFile().getOptionsMap()));
     checkOptions(() -> VertexTableInput.checkOptions(program.getVertexValues().getOptionsMap()));
     if (program.hasSourceFile()) {

@@ -212,7 +212,13 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
   }
 
   @Override
-  public boolean holdActiveJob() {
+  public CompletableFuture<Void> setSuspended(String jobId, boolean isSuspended) {
+    putJob(jobs.get(jobId).toBuilder().setIsSuspended(isSuspended).build());
+    return completedFuture(null);
+  }
+
+  @Override
+  public boolean holdJobs() {
     return true;
   }
 

@@ -12,11 +12,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -55,6 +57,12 @@ final class Cluster {
 
   /** Whether the jobs are submitted in their order, instead of at random times. */
   boolean submitsInOrder;
+
+  /** By job index, the submission times that replace the default ones. */
+  final Map<Integer, Long> submissionTimes = new HashMap<>();
+
+  /** Completes the specification of the job with an index. */
+  ObjIntConsumer<JobSpec.Builder> specEditor = (_, _) -> {};
 
   /** The {@code peer_checkpoint_interval} of the jobs that have a log. */
   int peerCheckpointInterval;
@@ -105,6 +113,7 @@ final class Cluster {
 
   long maxTaskMemoryBytes = Long.MAX_VALUE;
   private long connectionCount;
+  private final SharingChecker sharingChecker = new SharingChecker(this);
 
   Cluster(EventQueue queue, Scenario scenario) {
     this.queue = queue;
@@ -162,6 +171,22 @@ final class Cluster {
             });
   }
 
+  /** Gives the jobs random priorities, worker limits and submission times. */
+  void drawSharingOptions() {
+    specEditor =
+        (spec, index) -> {
+          // A job that fits into neither the memory nor the disks of its workers pauses for good.
+          int minWorkers =
+              Math.max(
+                  spec.getRun().getMinWorkers(),
+                  workerMemoryBytes < Scenario.AMPLE_MEMORY_BYTES ? 8 : 1);
+          spec.setPriority(queue.drawElement(List.of(-1, 0, 0, 0, 1, 2)))
+              .setMaxWorkers(queue.drawBoolean(0.4) ? 0 : minWorkers + queue.random.nextInt(3));
+          submissionTimes.put(
+              index, queue.drawDuration(EventQueue.SECOND / 2, 5 * EventQueue.SECOND));
+        };
+  }
+
   /** Makes each superstep take minutes, as in a job of six hours. */
   void slowSupersteps() {
     computeListener =
@@ -185,6 +210,16 @@ final class Cluster {
               slowWorkEndTime = Math.max(slowWorkEndTime, queue.getTime() + delay);
             });
     maxSlowWorkDuration = maxDuration;
+  }
+
+  /** Delays each checkpoint file by {@code fileDuration}, and no other request. */
+  void slowUploads(long fileDuration) {
+    storage.requestListener =
+        (methodName, location) -> {
+          if (methodName.equals("createFile") && location.contains("/checkpoint-")) {
+            getComputingWorker().process.extendResultDelay(fileDuration);
+          }
+        };
   }
 
   /** Makes each request to storage slow, and the upload of each checkpoint file take minutes. */
@@ -242,6 +277,7 @@ final class Cluster {
 
   void countEvent(String name) {
     eventCounts.merge(name, 1, Integer::sum);
+    faults.observeEvent(name);
   }
 
   int getEventCount(String name) {
@@ -259,7 +295,6 @@ final class Cluster {
     } else if (command.hasRemoveWorker()) {
       members.remove(command.getRemoveWorker().getIncarnation());
       evictionCauses.add(command.getRemoveWorker().getCause());
-      new EvictionChecker(this).checkEviction(command.getRemoveWorker());
     } else if (command.hasCommitCheckpoint()) {
       boolean hasBase = command.getCommitCheckpoint().getManifest().hasBase();
       countEvent(hasBase ? "differential checkpoint" : "full checkpoint");
@@ -268,9 +303,13 @@ final class Cluster {
         || command.hasStartLinkQuarantine()
         || command.hasEndLinkQuarantine()
         || command.hasResetWorker()
-        || command.hasActivateJob()) {
+        || command.hasActivateJob()
+        || command.hasUnloadPartitions()) {
       countEvent(command.getTypeCase().name());
+    } else if (command.getAllocateWorkers().getAllocationsCount() > 1) {
+      countEvent("concurrent jobs");
     }
+    sharingChecker.observeCommand(command);
     jobs.forEach(job -> job.observeCommand(command));
     faults.drawFault(command.hasDecideOutcome() || command.hasStartEpoch() ? 4 : 1);
   }

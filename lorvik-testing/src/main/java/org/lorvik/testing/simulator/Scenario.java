@@ -259,6 +259,83 @@ record Scenario(
     return copyScenario(workerMemoryBytes, Stream.concat(Stream.of(first), jobs.stream()).toList());
   }
 
+  /**
+   * Returns this scenario with enough workers for a parity, few checkpoints in storage, and
+   * supersteps that outlast a replacement's start. Its own faults are spread over the whole job.
+   */
+  Scenario prepareForWaves() {
+    return new Scenario(
+        coordinatorCount,
+        /* workerCount= */ 8,
+        workerMemoryBytes,
+        AMPLE_LOG_BYTES,
+        maxLatency,
+        maxWorkDuration,
+        maxCommitLatency,
+        faultWeights,
+        maxFaultCount,
+        faultProbability / 20,
+        frameAnomalyProbability,
+        domainCount,
+        jobs.stream()
+            .map(
+                job ->
+                    new JobPlan(
+                        job.workload(),
+                        job.defect(),
+                        job.checkpointInterval() == AUTOMATIC ? AUTOMATIC : 100,
+                        job.minWorkers(),
+                        /* minSuperstepMillis= */ 300,
+                        job.strategy(),
+                        job.routing()))
+            .toList());
+  }
+
+  /** Returns this scenario with three or four jobs, which clients suspend and hold. */
+  Scenario addSharingJobs(EventQueue queue) {
+    Stream<JobPlan> furtherJobs = Stream.generate(() -> drawJob(queue, workerCount));
+    return new Scenario(
+        coordinatorCount,
+        workerCount,
+        workerMemoryBytes,
+        logBudgetBytes,
+        maxLatency,
+        maxWorkDuration,
+        maxCommitLatency,
+        Stream.of(
+                faultWeights,
+                Collections.nCopies(1 + faultWeights.size() / 3, Fault.SUSPEND_JOB),
+                List.of(Fault.HOLD_JOBS, Fault.CHANGE_LEADER))
+            .flatMap(List::stream)
+            .toList(),
+        maxFaultCount + 4,
+        faultProbability,
+        frameAnomalyProbability,
+        domainCount,
+        Stream.concat(jobs.stream(), furtherJobs).limit(3 + queue.random.nextInt(2)).toList());
+  }
+
+  /** Returns this scenario with {@code program} in every job. */
+  Scenario withProgram(Workload.Program program) {
+    return copyScenario(
+        workerMemoryBytes,
+        jobs.stream()
+            .map(
+                job ->
+                    new JobPlan(
+                        new Workload(
+                            program,
+                            Math.min(Workload.MEDIUM_GRAPH, job.workload().graphIndex()),
+                            job.workload().isClustered()),
+                        job.defect(),
+                        job.checkpointInterval(),
+                        job.minWorkers(),
+                        job.minSuperstepMillis(),
+                        job.strategy(),
+                        job.routing()))
+            .toList());
+  }
+
   Scenario withWorkerMemory(long memoryBytes) {
     return copyScenario(memoryBytes, jobs);
   }
@@ -282,10 +359,11 @@ record Scenario(
 
   private static Workload drawWorkload(EventQueue queue) {
     // Louvain has so many supersteps that these fault rates would reach only its first phases.
+    // The seed itself selects the programs after it.
     Workload.Program program =
         queue.drawElement(
             Stream.of(Workload.Program.values())
-                .filter(each -> each != Workload.Program.LOUVAIN)
+                .filter(each -> each.compareTo(Workload.Program.LOUVAIN) < 0)
                 .toList());
     boolean isClustered = queue.random.nextBoolean();
     // ApiProgram would take seconds on the large graph.

@@ -48,12 +48,21 @@ final class SimulatedLog {
     return leader != null && leader.term == term && hasQuorum(leader) ? leader : null;
   }
 
+  /** Returns the state after all committed commands. */
+  ClusterSnapshot takeSnapshot() {
+    return referenceReplica.takeSnapshot();
+  }
+
   long getLastEpoch() {
     return referenceReplica.takeSnapshot().getLastEpoch();
   }
 
   void proposeCommand(CoordinatorNode member, Command command, Runnable onApplied) {
     if (member.term == term && member.equals(leader)) {
+      if (command.hasRemoveWorker()) {
+        cluster.countEvent("proposed eviction");
+        new EvictionChecker(cluster).checkEviction(command.getRemoveWorker());
+      }
       proposals.add(new Proposal(command, onApplied));
       queue.scheduleEvent(drawCommitLatency(), this::commitProposal);
     }

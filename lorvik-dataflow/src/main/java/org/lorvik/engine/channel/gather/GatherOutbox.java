@@ -26,6 +26,8 @@ public class GatherOutbox extends Outbox {
   private final boolean ownsColumn;
   private final long values;
   private final long absentBits;
+  private final UnpackedSteps rowSteps;
+  private final UnpackedSteps partialSteps;
 
   /**
    * The column is the channel's property if it has one, and otherwise starts at {@code address}.
@@ -37,6 +39,8 @@ public class GatherOutbox extends Outbox {
     this.ownsColumn = !channel.getSpec().hasProperty();
     this.values = ownsColumn ? address : partition.getColumnAddress(channel.getSpec().property());
     this.absentBits = channel.getSpec().getAbsentBits();
+    this.rowSteps = new UnpackedSteps(bufferManager);
+    this.partialSteps = new UnpackedSteps(bufferManager);
     clearColumn();
   }
 
@@ -103,18 +107,33 @@ public class GatherOutbox extends Outbox {
     }
   }
 
+  @Override
+  protected void freeMemory() {
+    super.freeMemory();
+    rowSteps.close();
+    partialSteps.close();
+  }
+
+  /** Writes each vertex's combined message to {@code results}. See {@link #copyOwnValues}. */
+  final void gatherMessages(int threadIndex, long array, long results) {
+    GatherKernel.gatherRows(
+        getLayout().getSlicedRows(), rowSteps, channel, threadIndex, array, results);
+  }
+
   /** Writes the export vector: the direct values, then the partials. */
   final void writeExportVector(int threadIndex, long target, ScratchBuffer scratch) {
     PartitionLayout layout = getLayout();
-    long directVertices = layout.getDirectVerticesAddress();
     int directCount = layout.getDirectCount();
-    for (int slot = 0; slot < directCount; slot++) {
-      setLong(target, slot, getLong(values, getInt(directVertices, slot)));
-    }
+    selectValues(values, layout.getDirectVerticesAddress(), directCount, target);
     if (channel.getSpec().reducer() != null && layout.getPartials().getRowCount() > 0) {
       long partials = target + (long) directCount * Long.BYTES;
       GatherKernel.gatherRows(
-          layout.getPartials(), channel, threadIndex, copyOwnValues(scratch, 0), partials);
+          layout.getPartials(),
+          partialSteps,
+          channel,
+          threadIndex,
+          copyOwnValues(scratch, layout.getPartials().getSharedRowCount()),
+          partials);
       if (channel.getReducer().isDouble()) {
         canonicalizeNans(partials, layout.getPartials().getRowCount());
       }
@@ -136,13 +155,22 @@ public class GatherOutbox extends Outbox {
     }
   }
 
-  /** Returns an array that a layout's rows index: padding, the own values, space for ghosts. */
-  final long copyOwnValues(ScratchBuffer scratch, int ghostCount) {
+  /**
+   * Returns an array that a layout's rows index: padding, the own values, and space for {@code
+   * otherCount} more.
+   */
+  final long copyOwnValues(ScratchBuffer scratch, long otherCount) {
     int vertexCount = topology.getVertexCount();
-    long array = scratch.reserveLongs(1L + vertexCount + ghostCount);
+    long array = scratch.reserveLongs(1L + vertexCount + otherCount);
     setLong(array, 0, absentBits);
     NativeMemory.copyBytes(values, array + Long.BYTES, (long) vertexCount * Long.BYTES);
     return array;
+  }
+
+  private static void selectValues(long column, long vertices, int count, long target) {
+    for (int index = 0; index < count; index++) {
+      setLong(target, index, getLong(column, getInt(vertices, index)));
+    }
   }
 
   /**

@@ -2,6 +2,8 @@ package org.lorvik.engine.preparation.chunk;
 
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.preparation.order.PartitionVotes;
 import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordBuffer;
@@ -31,6 +33,9 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
   private final PreparationResult.Builder result;
   private final ChunkWriter chunks;
 
+  /** In a clustered graph, these replace the ranks in a chunk's run of ids. */
+  private final @Nullable PartitionVotes votes;
+
   /** Records (id, number). */
   private final RecordBuffer ids;
 
@@ -40,11 +45,16 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
   private final int[] slotIndexes = new int[RecordBatch.CAPACITY];
   private final RecordBatch newIds = new RecordBatch();
 
+  /** A slot with a smaller number counts as free. */
+  private int minCachedNumber;
+
   /** Keeps the compiler from removing the loads that prefetch the slots. */
   long prefetchedBits;
 
-  IdChunkBuilder(PreparationTask task, PreparationResult.Builder result) {
+  IdChunkBuilder(
+      PreparationTask task, PreparationResult.Builder result, @Nullable PartitionVotes votes) {
     this.task = task;
+    this.votes = votes;
     this.result = result;
     chunks = new ChunkWriter(task, result);
 
@@ -59,7 +69,14 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
         new RecordBuffer(
             task.getBufferManager(),
             false,
-            Math.clamp(task.getMemoryBytes(11), MIN_SORT_BYTES, usefulBytes));
+            Math.clamp(task.getMemoryBytes(votes == null ? 11 : 7), MIN_SORT_BYTES, usefulBytes));
+  }
+
+  void startPartition(int partition) {
+    if (votes != null) {
+      votes.startPartition(partition);
+      minCachedNumber = ids.getCount();
+    }
   }
 
   /** Adds records (source id, target id). */
@@ -68,6 +85,9 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
     finishChunkIfFull(rows.rowCount + rows.count);
     convertIdsToNumbers(rows.keys, rows.rowCount);
     convertIdsToNumbers(rows.values, rows.count);
+    if (votes != null) {
+      votes.addEdges(rows.keys, rows.rowCount, ids.getCount());
+    }
     chunks.addRows(rows);
   }
 
@@ -75,6 +95,9 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
   void addVertexBatch(RecordBatch batch) throws IOException {
     finishChunkIfFull(batch.count);
     convertIdsToNumbers(batch.keys, batch.count);
+    if (votes != null) {
+      votes.addVertices(ids.getCount());
+    }
   }
 
   /** Adds the chunk, unless it is empty, to the task's result. */
@@ -84,10 +107,15 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
     }
     ids.sortRecords(false);
     try (RunWriter distinctIds = new RunWriter(task, chunks.getRunMemoryBytes(ids.getCount()))) {
-      chunks.finishChunk(ids.getCount(), sink -> rankIds(distinctIds, sink));
+      BatchSink rankedIds = votes == null ? distinctIds : _ -> {};
+      chunks.finishChunk(ids.getCount(), sink -> rankIds(rankedIds, sink));
+      if (votes != null) {
+        votes.scanVotes(ids, distinctIds);
+      }
       result.addIdRuns(distinctIds.commitRun());
     }
     ids.clearRecords();
+    minCachedNumber = 0;
     Arrays.fill(slots, -1);
   }
 
@@ -104,7 +132,7 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
   }
 
   /** Writes records (id, rank) to {@code distinctIds}, and (rank, number) to {@code numberSink}. */
-  private void rankIds(RunWriter distinctIds, BatchSink numberSink) throws IOException {
+  private void rankIds(BatchSink distinctIds, BatchSink numberSink) throws IOException {
     RecordBatch batch = new RecordBatch();
     long previousId = ~ids.getKey(0);
     long idCount = 0;
@@ -172,7 +200,7 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
       long id = column[index];
       int slot = slotIndexes[index];
       long cachedNumber = table[slot + 1];
-      long missMask = -countDifference(table[slot], id) | cachedNumber >> 63;
+      long missMask = -countDifference(table[slot], id) | (cachedNumber - minCachedNumber) >> 63;
       long number = cachedNumber ^ ((cachedNumber ^ (firstNumber + newCount)) & missMask);
       newKeys[newCount] = id;
       newCount -= (int) missMask;

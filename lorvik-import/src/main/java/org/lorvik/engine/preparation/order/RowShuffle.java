@@ -4,17 +4,17 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
-import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.preparation.sort.RecordSorter;
+import org.lorvik.engine.preparation.sort.RowBatch;
+import org.lorvik.engine.preparation.sort.RowSink;
 import org.lorvik.engine.preparation.sort.RunWriter;
 import org.lorvik.engine.preparation.sort.SortContext;
 import org.lorvik.engine.proto.SortedRun;
 
 /**
- * Sorts rows by a small key, and writes them as runs. A row is consecutive records with its key:
- * one with its id, one with its tag and count, and one per value. No row spans two runs.
+ * Sorts rows of edges by partition, and writes them as runs. A row is consecutive records with that
+ * key: one with its source, one with its count, and one per target. No row spans two runs.
  */
 final class RowShuffle implements AutoCloseable {
   private static final int HEADER_LENGTH = 2;
@@ -27,7 +27,7 @@ final class RowShuffle implements AutoCloseable {
   private final int maxWordCount;
   private final int[] offsets;
   private final List<SortedRun> runs = new ArrayList<>();
-  private final RecordBatch batch = new RecordBatch();
+  private final RowBatch batch = new RowBatch(RecordBatch.CAPACITY / 2);
   private final LongArray words;
   private final LongArray weights;
   // For each row: its key in the high half, and the index of its first word.
@@ -51,53 +51,69 @@ final class RowShuffle implements AutoCloseable {
         Math.min(
             context.getMemoryBytes(memoryShare) / wordBytes,
             RecordSorter.getUsefulBytes(context) / Long.BYTES);
-    maxWordCount = Math.clamp(limit, HEADER_LENGTH + Row.MAX_COUNT, MAX_WORD_COUNT);
+    maxWordCount = Math.clamp(limit, HEADER_LENGTH + RecordBatch.CAPACITY, MAX_WORD_COUNT);
   }
 
-  /** Returns a sink for the records of whole runs, or of one key, that passes on their rows. */
-  static BatchSink createDecoder(boolean isWeighted, Row.Sink sink) {
-    Row row = new Row();
-    // The header's words that have been read, and the row's final count.
-    int[] progress = new int[2];
-    return records -> {
-      for (int index = 0; index < records.count; ) {
-        if (progress[0] == 0) {
-          row.id = records.values[index++];
-          progress[0] = 1;
-        } else if (progress[0] == 1) {
-          row.tag = records.values[index] >>> Row.COUNT_BITS;
-          progress[1] = (int) records.values[index++] & Row.MAX_COUNT;
-          progress[0] = HEADER_LENGTH;
-          row.count = 0;
-        } else {
-          int end = Math.min(records.count, index + progress[1] - row.count);
-          row.appendRecords(records, index, end, isWeighted);
-          index = end;
-          if (row.count == progress[1]) {
-            progress[0] = 0;
-            sink.addRow(row);
+  /** Returns a sink for the records of whole rows, which passes on the rows of edges. */
+  static RowSink createDecoder(RowSink sink) {
+    return new RowSink() {
+      private final RowBatch edges = new RowBatch(RecordBatch.CAPACITY);
+      private long source;
+      private boolean expectsCount;
+      private int remainingCount;
+
+      @Override
+      public void addRows(RowBatch records) throws IOException {
+        edges.rowCount = 0;
+        edges.count = 0;
+        edges.setWeighted(records.isWeighted);
+        for (int index = 0; index < records.count; ) {
+          if (remainingCount > 0) {
+            int count = Math.min(remainingCount, records.count - index);
+            System.arraycopy(records.values, index, edges.values, edges.count, count);
+            if (records.isWeighted) {
+              System.arraycopy(records.weights, index, edges.weights, edges.count, count);
+            }
+            edges.count += count;
+            edges.keys[edges.rowCount] = source;
+            edges.ends[edges.rowCount++] = edges.count;
+            remainingCount -= count;
+            index += count;
+          } else if (expectsCount) {
+            remainingCount = (int) records.values[index++];
+            expectsCount = false;
+          } else {
+            source = records.values[index++];
+            expectsCount = true;
           }
+        }
+        if (edges.count > 0) {
+          sink.addRows(edges);
         }
       }
     };
   }
 
-  /** Adds a row that has at least one value. */
-  void addRow(int key, Row row) throws IOException {
-    if (wordCount + HEADER_LENGTH + row.count > maxWordCount) {
+  /** Adds the rows from {@code row} up to {@code endRow}, which have one source, as one. */
+  void addRow(int key, RowBatch edges, int row, int endRow) throws IOException {
+    int first = edges.getStart(row);
+    int count = edges.ends[endRow - 1] - first;
+    if (wordCount + HEADER_LENGTH + count > maxWordCount) {
       writeRun();
     }
     int start = wordCount;
-    wordCount += HEADER_LENGTH + row.count;
+    wordCount += HEADER_LENGTH + count;
     words.reserveLength(wordCount, maxWordCount);
-    words.setValue(start, row.id);
-    words.setValue(start + 1, row.tag << Row.COUNT_BITS | row.count);
-    words.setValues(start + HEADER_LENGTH, row.values, row.count);
+    words.setValue(start, edges.keys[row]);
+    words.setValue(start + 1, count);
+    words.setValues(start + HEADER_LENGTH, edges.values, first, count);
     if (isWeighted) {
       weights.reserveLength(wordCount, maxWordCount);
       // A weight of the row widens no frame.
-      weights.fillValues(start, HEADER_LENGTH, row.weights[0]);
-      weights.setValues(start + HEADER_LENGTH, row.weights, row.count);
+      weights.fillValues(start, HEADER_LENGTH + count, edges.getWeight(first));
+      if (edges.isWeighted) {
+        weights.setValues(start + HEADER_LENGTH, edges.weights, first, count);
+      }
     }
     rows.reserveLength(rowCount + 1, maxWordCount / (HEADER_LENGTH + 1));
     rows.setValue(rowCount++, (long) key << Integer.SIZE | start);
@@ -120,11 +136,17 @@ final class RowShuffle implements AutoCloseable {
     if (rowCount == 0) {
       return;
     }
-    try (LongArray sortedRows = new LongArray(context.getBufferManager(), rowCount)) {
+    try (LongArray sortedRows = new LongArray(context.getBufferManager(), rowCount);
+        RunWriter writer = new RunWriter(context, (long) maxWordCount * Long.BYTES)) {
       sortRows(sortedRows);
-      runs.add(
-          RunWriter.writeRun(
-              context, (long) maxWordCount * Long.BYTES, sink -> scanRows(sortedRows, sink)));
+      batch.setWeighted(isWeighted);
+      for (int first = 0; first < rowCount; first += PREFETCHED_ROW_COUNT) {
+        int end = Math.min(rowCount, first + PREFETCHED_ROW_COUNT);
+        prefetchRows(sortedRows, first, end);
+        writeRows(sortedRows, first, end, writer);
+      }
+      flushBatch(writer);
+      runs.add(writer.commitRun());
     }
     Arrays.fill(offsets, 0);
     wordCount = 0;
@@ -154,29 +176,36 @@ final class RowShuffle implements AutoCloseable {
     prefetchedBits = bits;
   }
 
-  private void scanRows(LongArray sortedRows, BatchSink sink) throws IOException {
-    Arrays.fill(batch.weights, RecordSink.UNIT_WEIGHT);
-    for (int index = 0; index < rowCount; index++) {
-      if (index % PREFETCHED_ROW_COUNT == 0) {
-        prefetchRows(sortedRows, index, Math.min(rowCount, index + PREFETCHED_ROW_COUNT));
-      }
+  private void writeRows(LongArray sortedRows, int firstRow, int endRow, RowSink sink)
+      throws IOException {
+    for (int index = firstRow; index < endRow; index++) {
       long row = sortedRows.getValue(index);
       int start = (int) row;
-      int end = start + HEADER_LENGTH + ((int) words.getValue(start + 1) & Row.MAX_COUNT);
+      int end = start + HEADER_LENGTH + (int) words.getValue(start + 1);
       while (start < end) {
-        int count = Math.min(end - start, RecordBatch.CAPACITY - batch.count);
-        Arrays.fill(batch.keys, batch.count, batch.count + count, row >>> Integer.SIZE);
+        int count = Math.min(end - start, batch.values.length - batch.count);
         words.getValues(start, batch.values, batch.count, count);
         if (isWeighted) {
           weights.getValues(start, batch.weights, batch.count, count);
         }
         start += count;
         batch.count += count;
-        if (batch.count == RecordBatch.CAPACITY) {
-          batch.flushRecords(sink);
+        if (batch.rowCount == 0 || batch.keys[batch.rowCount - 1] != row >>> Integer.SIZE) {
+          batch.keys[batch.rowCount++] = row >>> Integer.SIZE;
+        }
+        batch.ends[batch.rowCount - 1] = batch.count;
+        if (batch.count == batch.values.length) {
+          flushBatch(sink);
         }
       }
     }
-    batch.flushRecords(sink);
+  }
+
+  private void flushBatch(RowSink sink) throws IOException {
+    if (batch.count > 0) {
+      sink.addRows(batch);
+      batch.rowCount = 0;
+      batch.count = 0;
+    }
   }
 }

@@ -11,15 +11,18 @@ final class ColumnEncoder {
   private static final int SKIPPED_FRAME_COUNT = 7;
 
   private static final int SAMPLING_STRIDE = 5;
+  private static final int WIDTH_SAMPLE_COUNT = 8;
 
   private final long[] residuals = new long[PackedColumn.MAX_VALUE_COUNT];
   private final long[] exceptionPositions = new long[PackedColumn.MAX_VALUE_COUNT];
   private final long[] exceptionBits = new long[PackedColumn.MAX_VALUE_COUNT];
   private final int[] countsByWidth = new int[Long.SIZE + 1];
   private final RowDeltas deltas = new RowDeltas();
+  private final RepeatedValues repetitions = new RepeatedValues();
   private final boolean predictsValues;
   private int remainingSkipCount;
   private int remainingRowSkipCount;
+  private int remainingRepetitionSkipCount;
 
   /**
    * {@code predictsValues} saves one or two bytes per edge, which outweighs its CPU time only if
@@ -61,7 +64,7 @@ final class ColumnEncoder {
     section.appendReservedBytes(address + PackedColumn.HEADER_BYTES);
   }
 
-  /** Appends the values, as {@link RowDeltas} if that saves an eighth. */
+  /** Appends the values, as {@link RowDeltas} or {@link RepeatedValues} if that saves an eighth. */
   void appendValues(RowBatch frame, SectionBuilder section) {
     if (!RecordBatch.isAscending(frame.values, 0, frame.count) && --remainingRowSkipCount < 0) {
       if (deltas.tryEncodeValues(frame, section)) {
@@ -70,6 +73,13 @@ final class ColumnEncoder {
         return;
       }
       remainingRowSkipCount = SKIPPED_FRAME_COUNT;
+    }
+    if (hasWideValues(frame) && --remainingRepetitionSkipCount < 0) {
+      if (repetitions.tryAppendValues(frame.values, frame.count, section)) {
+        remainingRepetitionSkipCount = 0;
+        return;
+      }
+      remainingRepetitionSkipCount = SKIPPED_FRAME_COUNT;
     }
     appendColumn(frame.values, frame.count, section);
   }
@@ -99,6 +109,16 @@ final class ColumnEncoder {
       residuals[index] >>>= shift;
     }
     appendFields(residuals, count, bitCount, section);
+  }
+
+  /** Returns whether a few of the values show that bit-packing saves nothing. */
+  private static boolean hasWideValues(RowBatch frame) {
+    long differences = 0;
+    for (int index = 1; index < Math.min(frame.count, WIDTH_SAMPLE_COUNT); index++) {
+      differences |= Math.abs(frame.values[index] - frame.values[0]);
+    }
+    return BitPacking.countBits(differences) - Long.numberOfTrailingZeros(differences)
+        > BitPacking.MAX_UNALIGNED_BITS;
   }
 
   /** Returns false, and appends nothing, unless that saves an eighth of {@code plainBitCount}. */

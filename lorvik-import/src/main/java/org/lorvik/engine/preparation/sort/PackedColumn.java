@@ -32,6 +32,9 @@ final class PackedColumn {
   /** {@link RowDeltas} follow. */
   static final int ROW_DELTAS = 67;
 
+  /** {@link RepeatedValues} follow. */
+  static final int REPEATED_VALUES = 68;
+
   private PackedColumn() {}
 
   static int countBytes(int count, int bitCount) {
@@ -76,6 +79,9 @@ final class PackedColumn {
     int format = getFormat(address);
     int bitCount = getUnsignedByte(address, Long.BYTES + 1);
     long next = address + HEADER_BYTES;
+    if (format == REPEATED_VALUES) {
+      return RepeatedValues.decodeValues(address, count, values);
+    }
     if (format < ASCENDING) {
       long end = unpackFields(next, count, bitCount, values);
       if (base != 0 || format != 0) {

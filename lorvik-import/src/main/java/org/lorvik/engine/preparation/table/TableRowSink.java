@@ -28,6 +28,7 @@ final class TableRowSink implements VertexTable.RowSink, AutoCloseable {
   private static final int ROW_NUMBER_BYTES = 5;
 
   private final PreparationTask task;
+  private final JoinedTable table;
   private final PreparationResult.Builder result = PreparationResult.newBuilder();
   // Only one of these two receives rows and allocates memory.
   private final RecordSorter records;
@@ -40,6 +41,7 @@ final class TableRowSink implements VertexTable.RowSink, AutoCloseable {
 
   TableRowSink(PreparationTask task) {
     this.task = task;
+    table = JoinedTable.forTask(task);
     records = RecordSorter.createForShuffle(task, 12);
     strings = new StringTable(task.getBufferManager(), task.getMemoryBytes(12));
     firstStrings =
@@ -64,7 +66,7 @@ final class TableRowSink implements VertexTable.RowSink, AutoCloseable {
 
   @Override
   public void addRow(long id, long[] valueBits) throws IOException {
-    JoinedTable.addRecords(records, id, valueBits);
+    table.addRecords(records, id, valueBits);
   }
 
   @Override

@@ -34,12 +34,14 @@ import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.placement.AdopterMap;
 import org.lorvik.engine.program.JobMaster;
 import org.lorvik.engine.proto.Command;
+import org.lorvik.engine.proto.DropShards;
 import org.lorvik.engine.proto.ErrorCode;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.RecoveryStrategy;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.StartEpoch;
+import org.lorvik.engine.proto.UnloadPartitions;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
 
@@ -101,9 +103,9 @@ final class EpochDriver {
     advanceEpochs(/* isPaused= */ false);
   }
 
-  /** Moves the partitions of a paused job from its draining workers, if it has any. */
-  void advanceDrain(BooleanSupplier isGraphPinned) {
-    if (!findDrainableOwners().isEmpty() && isGraphPinned.getAsBoolean()) {
+  /** Moves the partitions of a paused job from any draining workers, or takes its checkpoint. */
+  void advanceDrain(boolean needsCheckpoint, BooleanSupplier isGraphPinned) {
+    if ((needsCheckpoint || !findDrainableOwners().isEmpty()) && isGraphPinned.getAsBoolean()) {
       // A move starts only at a barrier, to which a new epoch returns.
       if (findBarrier().filter(EpochBarrier::isWritingOutput).isPresent() && canEndEpoch()) {
         machine.enterState(new Planning());
@@ -120,7 +122,7 @@ final class EpochDriver {
   List<Long> findDrainableOwners() {
     List<ShardAssignment> shards = job.getShards();
     return !cluster.hasDrainingOwner(shards)
-            || (membership.getUsableWorkers().isEmpty()
+            || (membership.getUsableWorkers(job.getReplicated()).isEmpty()
                 && (factory.getRequests().listLeavingOwners().isEmpty() || !canSaveWork()))
         ? List.of()
         : shards.stream()
@@ -135,17 +137,28 @@ final class EpochDriver {
     if (isSavedAndHeld() && requests.isLastBarrierOfOwner()) {
       return false;
     }
-    return !membership.areAllDraining()
+    return !membership.areAllDraining(job.getReplicated())
         || canSaveWork()
         || (hasConnectedEpoch()
-            && job.getReplicated().equals(cluster.getActiveJob())
+            && cluster.getAllocations().isActive(job.getReplicated())
             && requests.expectsBarrier());
   }
 
-  /** Holds the job at its next barrier, and returns whether waiting would save no more work. */
-  boolean holdJob() {
-    factory.getRequests().renewHold();
-    return isSavedAndHeld() || !canSaveWork();
+  BarrierRequests getRequests() {
+    return factory.getRequests();
+  }
+
+  /** Returns whether a hold would add supersteps to the storage checkpoint. */
+  boolean hasUnsavedSupersteps() {
+    return job.getReplicated().getCheckpointSuperstep() < records.getCount() - 1
+        && !isSavedAndHeld();
+  }
+
+  /** A worker that has run a later epoch of another job would drop the frames of this one. */
+  void handleNewWorkers() {
+    if (machine.getState() instanceof Running && canEndEpoch()) {
+      machine.enterState(new Planning());
+    }
   }
 
   private boolean isSavedAndHeld() {
@@ -243,6 +256,23 @@ final class EpochDriver {
         });
   }
 
+  private void unloadPartitions() {
+    endEpoch();
+    proposeCommand(
+        Command.newBuilder()
+            .setUnloadPartitions(
+                UnloadPartitions.newBuilder()
+                    .addAllComputeCounts(job.getComputeCounts().getTotalCounts(job.getShards()))),
+        () -> {
+          memory.clearShortages();
+          for (WorkerInfo worker : membership.getLiveWorkers()) {
+            long incarnation = worker.getIncarnation();
+            membership.sendMessage(incarnation, messages.createResetMessage(incarnation));
+          }
+          return new Planning();
+        });
+  }
+
   /** Enters the state that {@code onApplied} returns, unless the job is finishing by then. */
   private void proposeCommand(Command.Builder command, Supplier<ExecutionState> onApplied) {
     machine.enterState(new Committing());
@@ -271,6 +301,10 @@ final class EpochDriver {
       jarCopy = JarCopy.NO_FAILURE;
     }
 
+    if (getRequests().isUnloadRequested() && current.canUnloadPartitions()) {
+      unloadPartitions();
+      return;
+    }
     Optional<WorkerInfo> releasingWorker = memory.findReleasingWorker();
     Optional<ShardPlanner.Plan> sharedRecovery =
         isPaused ? Optional.empty() : current.findSharedRecovery();
@@ -299,6 +333,7 @@ final class EpochDriver {
     } else {
       running
           .findOwnerError()
+          .or(failures::findDiskWaitError)
           .or(current::findPauseError)
           .ifPresentOrElse(failures::handleError, () -> reportProgress(current));
     }
@@ -309,7 +344,8 @@ final class EpochDriver {
       job.proposeState(JobState.RECOVERING, recoveryReason);
     } else {
       recoveryReason = "";
-      boolean isLoading = records.getCount() == 0 && !current.isSynced();
+      boolean isLoading =
+          !current.isSynced() && (records.getCount() == 0 || current.loadsAllShards());
       job.proposeState(
           isLoading
               ? JobState.LOADING
@@ -345,6 +381,7 @@ final class EpochDriver {
       plan = factory.createPlanner().planRecovery(restoresAll);
     }
     if (plan.shards().isEmpty()) {
+      memory.takeAbandonedShardIds().forEach(this::sendDropShards);
       return;
     }
     // A healthy shard is abandoned only at a checkpoint, which makes that a move.
@@ -352,7 +389,10 @@ final class EpochDriver {
         shards.stream()
             .filter(memory::isAbandoned)
             .anyMatch(job.getReplicated().getRecoveringShards()::contains);
-    boolean isRecovery = !shards.isEmpty() && (hasLostShard || restoresAll || hasAbandonedShard);
+    boolean isRecovery =
+        !shards.isEmpty()
+            && !job.getReplicated().isUnloaded()
+            && (hasLostShard || restoresAll || hasAbandonedShard);
     if (discardsCheckpoint) {
       recoveryReason =
           "recomputing every partition from "
@@ -376,6 +416,16 @@ final class EpochDriver {
       job.proposeState(JobState.RECOVERING, recoveryReason);
     }
     proposeEpoch(start, context.getNowNanos());
+  }
+
+  private void sendDropShards(long incarnation, List<Integer> shardIds) {
+    membership.sendMessage(
+        incarnation,
+        messages
+            .createMessage()
+            .setEpoch(job.getEpoch())
+            .setDropShards(DropShards.newBuilder().addAllShardIds(shardIds))
+            .build());
   }
 
   private void discardUnusablePeerCheckpoint(StartEpoch.Builder start, Planning planning) {

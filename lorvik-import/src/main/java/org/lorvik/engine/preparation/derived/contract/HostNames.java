@@ -2,6 +2,7 @@ package org.lorvik.engine.preparation.derived.contract;
 
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
+import java.net.URL;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Matcher;
