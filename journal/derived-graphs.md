@@ -41,6 +41,16 @@ Worker CPU seconds for 100M edges of `crawl --ids prefixed`, with 1M random edge
 
 The first guess was that the 5M vertices would not matter beside 100M edges. They cost 880 ns each: a third was the buffer manager's lock, which each degree's read took.
 
+Reading the dictionary with one cursor instead of in batches cut a URL graph's "merge vertices" from 1.17 to 0.52 s. Commit `a5950dc3`, in single runs on the same shared host, with the same kind of change:
+
+| Input | Import, s | Update, s | Ratio | Ratio of CPU times |
+|---|---|---|---|---|
+| 100M edges, prefixed ids | 8.1 | 4.7 | 0.58 | 0.47 |
+| 50M edges, URLs | 9.9 | 4.4 | 0.44 | 0.40 |
+| 50M edges, hashed ids, clustered | 10.1 | 3.6 | 0.35 | 0.32 |
+
+Each update's edges had the count and the hash sum that DuckDB computed from the old edges and the changes, in this or an earlier commit's run. A quarter of the first row's update is the import of the changes by cold code.
+
 ## Found by the tests
 
 - An import refuses an edge that equals its file's header, and an unquoted `#N/A`. A CSV export's header is therefore skipped like a title, and an export quotes more ids than a job's output.
