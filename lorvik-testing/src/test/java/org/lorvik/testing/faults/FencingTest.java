@@ -113,7 +113,11 @@ final class FencingTest extends FaultTestBase {
     cluster.repairCluster();
     gate.releaseSuperstep(FAULT_SUPERSTEP);
     checkCompletion();
-    assertThat(listRestoredCheckpoints()).containsExactly(CHECKPOINT_SUPERSTEP);
+    assertThat(getEvents("worker_lost")).hasSize(1);
+    assertThat(listRestoredCheckpoints()).containsOnly(CHECKPOINT_SUPERSTEP).hasSizeLessThan(3);
+    // The recovery starts again only if the restarted worker joins in time to share it.
+    assertThat(getEvents("recovery_started").stream().skip(1))
+        .allMatch(event -> event.json().getAsJsonObject("assignments").has(worker));
     assertThat(job.getStatus().partitions())
         .extracting(JobStatus.Partition::worker)
         .contains(worker);

@@ -55,6 +55,8 @@ class DamagedEdgesTest {
   }
 
   private static void startDamage(Cluster cluster, boolean isStored) {
+    // An intact copy on a worker's disk would replace the read from storage.
+    cluster.workers.forEach(worker -> flipBits(worker.shuffleDisk.files));
     Runnable flip = () -> flipBits(cluster.storage.files);
     if (isStored) {
       flip.run();
