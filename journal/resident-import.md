@@ -44,3 +44,22 @@ For `cdlp`, the stages "find hubs" and "build exports" are gone too: 100M edges 
 | Start superstep 0 before the layout is durable | Not built: a loss would then need the input again, which may have changed. |
 | Infer that a program reads no edge list | Impossible, since edge lists load at their first use. Hence `Schema.omitEdgeLists`. |
 | Exclude library code from C2, or raise its thresholds | The compiler's time fell from 22 core-seconds to 14 and 17, but the totals stayed within the noise. Not kept. |
+| Four waves of tasks instead of two, so that fast machines run more of them | Built in `d047d500`, and removed. Each task ends with a sync of its files, which waits behind the write-back of temporary files; see below. Its gain on unequal machines was only computed, as 8%. |
+| zstd levels -1 and -5 for rows of URLs | 5.2 and 5.6 core-seconds instead of 5.6, for 22% and 33% more bytes |
+| Local variables instead of fields in the radix sort | 59 ns per record before and after |
+
+## Wall time with four waves
+
+Four clusters ran at once on one 32-core AMD EPYC virtual machine **with one disk**. Each had four workers on two pinned cores, which they shared with a DataNode, and TLS, but no AOT cache.
+The figures are seconds from submission to the end of the load, in alternating runs with equal answers. The first run of `83b555b` exceeded the limit of 150 s for all five jobs.
+
+| Job | `83b555b` | Four waves |
+|---|---|---|
+| PageRank, 540M prefixed edges | 50.2, 46.4 | 55.9, 49.7, 41.5 |
+| `cdlp`, the same input | 55.6, 54.8 | 61.5, 51.7, 45.7 |
+| PageRank, 200M edges between URLs | 51.7, 48.5 | 59.9, 52.7, 46.7 |
+| PageRank, 100M edges between host names | 33.3, 30.8 | 46.3, 38.2, 33.6 |
+| `sssp`, 200M weighted edges | 28.6, 27.7 | 20.8, 19.6, 20.8 |
+
+**We expected 1.5 times the speed, and got none.** Reading took 12 to 14 s instead of 16 to 17, but the stages that sync files varied widely: "build rows" took 6.9 to 17.4 s instead of 5.5 to 6.2, for 1.5 s of CPU time per thread.
+The probable cause is that 16 workers' temporary files were being written back to the one disk, and that each thread waited for four syncs per stage instead of two.

@@ -4,14 +4,11 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.lorvik.engine.job.TaskContext;
 import org.lorvik.engine.proto.InputChunk;
-import org.lorvik.engine.proto.PreparationPhase;
 import org.lorvik.engine.proto.PreparationState;
 
 /** Groups consecutive splits, chunks or partitions into tasks. */
 public final class TaskBounds {
   private static final int MAX_TASK_COUNT = 8192;
-  private static final int MIN_WAVE_COUNT = 2;
-  private static final int MAX_WAVE_COUNT = 4;
   private static final long MAX_EDGES_PER_TASK = 64 << 20;
   private static final long SORT_BYTES_PER_EDGE = 32;
 
@@ -24,19 +21,13 @@ public final class TaskBounds {
   private TaskBounds() {}
 
   public static int chooseTaskCount(TaskContext context, long edgeCount) {
-    return chooseTaskCount(context, edgeCount, MIN_WAVE_COUNT);
-  }
-
-  private static int chooseTaskCount(TaskContext context, long edgeCount, int waveCount) {
     long efficientCount = (long) Math.sqrt((double) edgeCount / MIN_EDGES_PER_TASK_PAIR);
     long inMemoryCount = edgeCount * SORT_BYTES_PER_EDGE / context.taskMemoryBytes();
     long threadCount = Math.max(1, context.clusterThreadCount());
     long usefulCount = Math.max(efficientCount, inMemoryCount);
-    // Whole waves of tasks keep every thread busy, and several let faster workers run more tasks.
+    // Whole waves of tasks keep every thread busy; a second wave overlaps computing with fsync.
     long parallelCount =
-        usefulCount < threadCount
-            ? usefulCount
-            : Math.min(usefulCount / threadCount, waveCount) * threadCount;
+        usefulCount >= 2 * threadCount ? 2 * threadCount : Math.min(usefulCount, threadCount);
     long retryCount = edgeCount / MAX_EDGES_PER_TASK;
     return Math.clamp(Math.max(parallelCount, retryCount), 1, MAX_TASK_COUNT);
   }
@@ -62,10 +53,7 @@ public final class TaskBounds {
   /** Sets bounds of tasks with similar total costs, each with at least one item if there is one. */
   public static NextStep.RunStage assignTasks(
       TaskContext context, PreparationState.Builder state, int itemCount, IntToLongFunction costs) {
-    // Each task with string ids sorts and shuffles the ids that it shares with other tasks.
-    int waveCount =
-        state.getPhase() == PreparationPhase.READ_STRING_INPUT ? MIN_WAVE_COUNT : MAX_WAVE_COUNT;
-    int taskCount = chooseTaskCount(context, state.getEdgeCount(), waveCount);
+    int taskCount = chooseTaskCount(context, state.getEdgeCount());
     double totalCost = IntStream.range(0, itemCount).mapToLong(costs).sum();
     state.clearTaskBounds().addTaskBounds(0);
     long costBefore = 0;
