@@ -75,6 +75,7 @@ public final class JobDriver {
   // The last yield that the job's own pause has caused, and their number since any progress.
   private long pausedYieldMillis;
   private int pausedYieldCount;
+  private boolean hasYieldedForDisk;
 
   public JobDriver(
       ActiveJob job,
@@ -303,13 +304,26 @@ public final class JobDriver {
         || (epochs != null && epochs.isBlocked());
   }
 
-  /** Returns when the job last attempted to run, if a worker could not copy its jar then. */
-  public @Nullable Long findJarFailureMillis() {
-    return epochs != null && epochs.hasJarCopyFailed() ? lastUnblockedMillis : null;
+  /** Returns when the job last attempted to run, if the workers' disks lacked space then. */
+  public @Nullable Long findDiskFailureMillis() {
+    boolean hasFailed =
+        (epochs != null && epochs.hasJarCopyFailed())
+            || (hasYieldedForDisk && !isActive() && !hasYieldBackoffEnded());
+    return hasFailed ? lastUnblockedMillis : null;
   }
 
-  public long getBlockedMillis() {
-    return isBlocked() ? context.getNowMillis() - lastUnblockedMillis : 0;
+  /** Returns whether the active job has waited for so long that any other may have its workers. */
+  public boolean allowsBackfill() {
+    long millis = context.getNowMillis() - lastUnblockedMillis;
+    return ((isBlocked() && millis >= Timeouts.BACKFILL_DELAY_MILLIS) || isWaitingForDisk())
+        && canEndWork();
+  }
+
+  /** Unlike a blocked job, this one has an epoch, and only its next one shows the wait's end. */
+  private boolean isWaitingForDisk() {
+    return job.getReplicated().getState().getErrorCode() == ErrorCode.INSUFFICIENT_MEMORY
+        && isStalled()
+        && !isBlocked();
   }
 
   /**
@@ -324,7 +338,7 @@ public final class JobDriver {
   }
 
   /** Returns whether another job can use the workers without any loss of this one's results. */
-  public boolean canEndWork() {
+  private boolean canEndWork() {
     return finisher.isPublicationPaused()
         || ((stages == null || !stages.hasRunningAttempt() || areTasksHung())
             && (epochs == null || epochs.canEndEpoch()));
@@ -421,6 +435,7 @@ public final class JobDriver {
   }
 
   public void yieldWorkers() {
+    hasYieldedForDisk = isWaitingForDisk();
     if (lacksCapacity() || isStalled()) {
       pausedYieldMillis = context.getNowMillis();
       pausedYieldCount++;

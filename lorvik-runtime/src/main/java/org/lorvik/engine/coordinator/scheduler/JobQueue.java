@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.coordinator.context.LeaderContext;
-import org.lorvik.engine.coordinator.context.Timeouts;
 import org.lorvik.engine.coordinator.execution.JobDriver;
 import org.lorvik.engine.coordinator.membership.WorkerRegistry;
 import org.lorvik.engine.coordinator.metadata.ClusterState;
@@ -85,6 +84,7 @@ final class JobQueue {
     JobDriver driver = exclusiveJob == null ? null : findDriver.apply(exclusiveJob.getNumber());
     return driver == null
         || driver.isBlocked()
+        || driver.allowsBackfill()
         || jobs.stream().anyMatch(ReplicatedJob::isSuspended)
         || jobs.stream().anyMatch(job -> job.getPriority() != jobs.getFirst().getPriority());
   }
@@ -98,9 +98,9 @@ final class JobQueue {
         cluster.getAllocations().isInterrupted(job),
         driver.needsWorkersForDrain() || driver.needsWorkersForCheckpoint(),
         driver.isBlocked(),
-        driver.getBlockedMillis() >= Timeouts.BACKFILL_DELAY_MILLIS && driver.canEndWork(),
+        driver.allowsBackfill(),
         driver.hasYieldBackoffEnded(),
-        driver.findJarFailureMillis());
+        driver.findDiskFailureMillis());
   }
 
   private QueueEntry describeQueuedJob(ReplicatedJob job, int priority) {
@@ -113,6 +113,6 @@ final class JobQueue {
         /* isBlocked= */ membership.getLiveCount() < job.getMinWorkerCount(),
         /* allowsBackfill= */ false,
         /* mayPreempt= */ true,
-        /* jarFailureMillis= */ null);
+        /* diskFailureMillis= */ null);
   }
 }

@@ -12,7 +12,8 @@ import org.lorvik.engine.coordinator.metadata.ReplicatedJob;
  * @param isBlocked whether the job lacks workers, memory or storage
  * @param allowsBackfill whether it has been blocked for so long that any job may have its workers
  * @param mayPreempt false during the backoff after a yield that the job's own pause has caused
- * @param jarFailureMillis when it last ran, if a worker could not copy its jar then
+ * @param diskFailureMillis when it last ran, if a disk lacked space for its jar or its spill file
+ *     then
  */
 record QueueEntry(
     ReplicatedJob job,
@@ -23,15 +24,15 @@ record QueueEntry(
     boolean isBlocked,
     boolean allowsBackfill,
     boolean mayPreempt,
-    @Nullable Long jarFailureMillis) {
+    @Nullable Long diskFailureMillis) {
   /**
-   * The order in which jobs get workers. Those with a failed jar copy take turns after all others,
+   * The order in which jobs get workers. Those that lacked disk space take turns after all others,
    * since only an attempt shows whether the disks have space.
    */
   static final Comparator<QueueEntry> RANK_ORDER =
       Comparator.comparing((QueueEntry entry) -> !entry.isUrgent)
           .thenComparing(
-              QueueEntry::jarFailureMillis, Comparator.nullsFirst(Comparator.naturalOrder()))
+              QueueEntry::diskFailureMillis, Comparator.nullsFirst(Comparator.naturalOrder()))
           .thenComparing(QueueEntry::priority, Comparator.reverseOrder())
           .thenComparing(entry -> !entry.isInterrupted)
           .thenComparing(entry -> !entry.isActive)
