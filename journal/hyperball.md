@@ -31,3 +31,19 @@ cnr-2000, seeds 0 to 2, against breadth-first searches from all vertices:
 | 1,024 | 0.9989, 0.9986, 0.9998 | 1.6%, 1.7%, 0.3% | 917 to 924 |
 
 The target was 0.99. 64 registers reach it only narrowly, so the default is 256.
+
+## Speed
+
+Whole jobs from text, each the first of a new cluster of two workers on four cores, with seven such clusters on one 32-core machine. Medians and ranges of three runs, in seconds.
+The earlier program has one long channel per eight registers, and ran on 83b555b. Both have 64 registers.
+
+| Graph | Earlier job | `harmonic` | Earlier supersteps and checkpoints | Those of `harmonic` |
+|---|---|---|---|---|
+| cnr-2000 | 9.5 (8.4 to 10.6) | 7.1 (5.2 to 7.3) | 6.0 | 3.6 |
+| Crawl of 30M edges, 12 hops | 24.3 (22.3 to 30.8) | 15.3 (12.5 to 16.2) | 13.7 | 6.7 |
+| The same, all 2,008 supersteps | 45.5 (44.2 to 53.7) | 35.6 (27.3 to 36.9) | 35.4 | 27.2 |
+
+**The target of five times was missed.** On the whole crawl, the compute threads spend a quarter of their time on messages to other partitions in the tail, a fifth in the kernel,
+and an eighth in the program. A bytewise maximum takes eight scalar instructions per word, and C2 vectorizes no loop over one vector. Neither the kernel nor the program has a profile in the AOT cache.
+
+With 1,024 registers and 12 hops, a crawl of 100M edges ran from text on two workers of 4 GiB without spilling, in 166 s on four threads of a busy machine.

@@ -20,3 +20,14 @@ An edge within a partition is tested in place. For any other, the sender offers 
 
 Choosing the smallest id among all tight edges gives cycles where weights are 0, and also where a weight vanishes in the sum. So the test is `distance + weight == distance`, not
 `weight == 0`. Those edges are searched only afterwards, from the vertices that already have a predecessor.
+
+## Speed
+
+A crawl of 30M edges. Whole jobs from text, each the first of a new cluster of two workers on four cores, with seven such clusters on one 32-core machine. Medians and ranges of three runs, in seconds.
+
+| | Job | With predecessors | Supersteps and checkpoints | With predecessors |
+|---|---|---|---|---|
+| `sssp` | 9.3 (8.1 to 9.4) | 10.7 (9.3 to 11.1) | 2.0 | 3.9 |
+| `bfs` | 7.3 (6.4 to 7.3) | 9.0 (7.3 to 9.7) | 1.2 | 3.4 |
+
+The whole jobs take 1.14 and 1.24 times as long, against a target of 1.5. The supersteps alone miss it. The offers are 55 MB, and a checkpoint that holds them takes a second.

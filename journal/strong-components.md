@@ -14,3 +14,7 @@ The keys of the monotone channels have the round in their high bits, so each rou
 
 Without classes, a round on a dense acyclic arrangement of cycles removes only about ln n of them. The sequential limit therefore doubles after a round with little progress.
 Above 2^26 vertices and edges such a graph remains slow.
+
+## Speed
+
+A crawl of 30M edges takes 26 supersteps. As the first job of two workers on four cores, it takes 11.4 s from text (9.5 to 11.8), of which the supersteps and checkpoints are 4.0 s.

@@ -18,3 +18,16 @@ The topics fix the width of the channel and the output's columns, which a progra
 
 The leader loads the program again when those names differ from the ones that it has loaded. A new leader takes them from the replicated state in the same way, so the file may
 be deleted after the join. The scan is one task, and stops at the first row of a file without the column.
+
+## Speed
+
+A crawl of 30M edges, 40 iterations, 50 sources per topic. Whole jobs from text, each the first of a new cluster of two workers on four cores, with seven such clusters on one 32-core machine. Medians and ranges of three runs, in seconds.
+
+| | Job | Supersteps and checkpoints |
+|---|---|---|
+| One topic | 10.7 (9.4 to 10.8) | 3.0 |
+| 16 topics | 25.7 (22.8 to 26.0), or 2.4 times | 17.0, or 5.6 times |
+| 16 scalar channels on 83b555b | 43.2 (34.5 to 48.1) | 27.2 |
+
+The target was 7 times. Warm, the compute threads take about 12 times the CPU time of one topic, and the bytes grow 19 times, so a long job or a slow network will miss it.
+The kernel waits for the ghosts' cache lines; loading them in a separate loop first saved a fifth of its time, in one run on a busy machine.
