@@ -26,7 +26,7 @@ Some machines, the coordinator's too, had 50 to 60% of their time stolen for a m
 | read input | 26 | 15 | 19 |
 | sample neighbors | 16 | 3 | 14 |
 | collect sources | 18 | 9 | 18 |
-| Seven stages of labels, merges and order | 41 | 22 | |
+| Seven stages of labels, merges and order | 47 | 22 | |
 | route rows | 23 | 11 | 17 |
 | build chunks | 65 | 43 | 47 |
 | Four stages that number the vertices | 31 | 19 | |
@@ -35,6 +35,6 @@ Some machines, the coordinator's too, had 50 to 60% of their time stolen for a m
 | Load | 19 | | |
 
 Each of the three destroyed machines was evicted after 400 ms of probes, and recovered in 1.3 to 1.7 s. One further machine, with 60% stolen, was evicted twice in the same way, and recovered in 5.9 and 1.2 s.
-The leader made ten moves, to balance the speeds or to refill that machine. They cost 56 s, and each was followed by a superstep that sent whole values: 23.8 GB instead of 6 to 15.
+The leader made ten moves, to balance the speeds or to refill that machine. They cost 56 s. After each of the first five, a superstep sent whole values: 23.8 GB instead of 6 to 15.
 
 The rehearsal of the harder target was interrupted during its first stage, and gave no result.
