@@ -40,6 +40,7 @@ final class PreparedGraphs {
                                     .setDirection(outOrIn)
                                     .clearCombined()
                                     .clearCounted()
+                                    .clearFactored()
                                     .build()))
             .distinct()
             .toList();

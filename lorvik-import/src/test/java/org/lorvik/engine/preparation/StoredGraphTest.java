@@ -155,6 +155,7 @@ class StoredGraphTest {
             GraphRequirements.newBuilder()
                 .addLayouts(OUT_COMBINED)
                 .addEdgeLists(OUT_COMBINED)
+                .addEdgeLists(OUT_COMBINED.toBuilder().setFactored(true))
                 .setStateBytesPerVertex(5)
                 .addLayoutMemory(
                     LayoutMemory.newBuilder()
