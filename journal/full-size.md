@@ -34,7 +34,24 @@ Some machines, the coordinator's too, had 50 to 60% of their time stolen for a m
 | merge runs, build rows | 24 | 14 | |
 | Load | 19 | | |
 
-Each of the three destroyed machines was evicted after 400 ms of probes, and recovered in 1.3 to 1.7 s. One further machine, with 60% stolen, was evicted twice in the same way, and recovered in 5.9 and 1.2 s.
+Each of the three destroyed machines was evicted after 400 ms of probes, and recovered in 1.3 to 1.8 s. One further machine, with 60% stolen, was evicted twice in the same way, and recovered in 5.9 and 1.2 s.
 The leader made ten moves, to balance the speeds or to refill that machine. They cost 56 s. After each of the first five, a superstep sent whole values: 23.8 GB instead of 6 to 15.
 
-The rehearsal of the harder target was interrupted during its first stage, and gave no result.
+A second job ranked a new import of the same files on the remaining 297 machines, with no planned loss. Its output had the same HDFS checksums. Its supersteps also took 348 s, with eight moves for 41 s and two evictions of live machines,
+so the planned losses cost little, and no job at this size was free of failures. The first output's ranks sum to 1 within 5e-14, and 10,007 sampled equations hold within 1.6e-12.
+
+We guessed that relays made the supersteps slow. But 40 iterations with `--routing direct` sent the same bytes, and took 88 s against 90. The cause is still unknown.
+
+## The harder target's load on eight workers
+
+The same commit ran on eight two-core workers with default budgets in four failure domains, and ten one-core DataNodes. The input was a prefixed crawl of 219M pages and 8B links, with seed 3701. One run; the losses were killed processes.
+
+| Phase | Seconds |
+|---|---|
+| read input; build chunks; collect vertices; write adjacency | 81; 51; 8; 25 |
+| build rows, in which one worker was lost | 83, of which 36 followed the loss |
+| Load | 17 |
+| A superstep among the first 30, without checkpoints | About 2.4 |
+| The recovery of a quarter, from eight supersteps back | 15.9: 5.8 to reload, and 10 to redo |
+
+The six survivors kept 2.4 GB on disk in all.
