@@ -38,11 +38,28 @@ The check reads storage, and used to have no result while it ran again every 10 
 
 A paused job lets others run only after 5 s, in which a worker can restart: among equal priorities, giving the workers away can cost a whole job's duration.
 
+## Measurements
+
+`scripts/benchmark-priority --iterations 300` at `42bbc681`, three runs on an idle 32-core AMD EPYC machine with 8 workers of 2 threads. The long job is a PageRank from 500M edges of text, with supersteps of 89 to 100 ms.
+The short one runs 10 iterations on 1M edges with `--priority 1`. Every output equalled that of an undisturbed run.
+
+| The short job is submitted | Samples | Queued, ms | Until its end, ms |
+|---|---|---|---|
+| To an idle, warm cluster | 6 | 6 to 21 | 326 to 410 |
+| During the supersteps | 9 | 278 to 377 | 503 to 679 |
+| The same, with `--max-workers 1` | 3 | 286 to 378 | 712 to 809 |
+| During the import | 3 | 763 to 1,134 | 995 to 1,355 |
+
+Without a priority it would wait for the rest of the long job, which took 42.9, 37.8 and 36.9 s alone. With five preemptions that job took 41.3, 42.2 and 38.8 s, but it ran second, on warmer JVMs.
+Its own breakdown shows the cost better: 1.0 to 1.1 s paused, 1.2 to 1.6 s of further loads, and 1.3 to 1.6 s as moves, which include the slow first superstep after each load.
+
 ## Simulation
 
 Every fifth seed queues its jobs behind one that any lost worker pauses. Every ninth has three or four jobs with priorities, limits, suspensions and holds. 2,400 of those had 2,083 unloads,
 4,073 allocations to several jobs and 5,179 leader changes, and found no defect. Their four failures were the scenario's: limits that no job fits, and 45 resets of peer connections in a row.
 
 A model tester found that a job which became exclusive without getting a worker kept its epoch, and so could never use an evicted worker of another job that rejoined later. The simulator missed it, since a failed move only costs time.
+
+The wait for a full disk was written at the same time, and keeps its epoch, so the scheduler did not count it as blocked, and it held up the queue. `sharing/disk_wait_yields_workers` tests that.
 
 The process test `drain_failover_reorders_queue` found another defect. A job that had only borrowed the workers for its drain counted as their lender when a third job needed them, and later took them back.
