@@ -63,3 +63,30 @@ The figures are seconds from submission to the end of the load, in alternating r
 
 **We expected 1.5 times the speed, and got none.** Reading took 12 to 14 s instead of 16 to 17, but the stages that sync files varied widely: "build rows" took 6.9 to 17.4 s instead of 5.5 to 6.2, for 1.5 s of CPU time per thread.
 The probable cause is that 16 workers' temporary files were being written back to the one disk, and that each thread waited for four syncs per stage instead of two.
+Two waves were not timed afterwards, so **no gain in wall time has been shown**.
+
+## Counts for 128B edges
+
+One process imported 50M edges into 58,600 partitions with 1,024 tasks per stage, as 256 cores would. A stage's state had up to 1.6 MB, its results up to 4 MB, and the two manifests 5.3 MB.
+Each stage wrote 1,000 to 3,100 files, apart from the first one's spills, and made 65,000 to 120,000 reads, because merges of two levels replace a read per pair of tasks.
+Every task used to read the state and the manifests from the same three DataNodes; now each worker reads them once per stage.
+
+With partitions of 2.2M edges, the workers' disks held 10.3 bytes per edge: 2.7 of runs, 3.7 of chunks, 2.2 of local edges and references, and 1.7 of copies. Storage held 1.7, and the input 4.3, before replication.
+So 1B edges per worker fit 24 GB, but not beside three replicas of the input. A source with 100M edges was imported in 4,600 MiB, with the output of `83b555b`.
+
+## The targets
+
+CPU figures are single runs with the JIT compiler and the DataNodes. The rooflines are sums of profiled parts that every design needs, so they are estimates.
+
+| Target | Figure | Roofline | Designs tried |
+|---|---|---|---|
+| Prefixed ids, PageRank: 2 times the speed | **Missed.** 1.56 times less CPU time; no gain in wall time on one shared disk | 414 ns per edge now, and 324 needed. zstd takes 50, parsing 25, and the JIT compiler 85 at 135M edges per worker. | All of this page, and [importing by rows](import-by-rows.md) |
+| Prefixed ids, `cdlp`: 2 times | **Missed.** Wall time as above | The same, with twice the row entries | Exports with the adjacency, hubs from the same pass, and no edge lists |
+| URLs: 2.5 times | **Missed.** 80 core-seconds instead of 95 for 50M edges | zstd and parsing take 180 ns, and compressing the shuffled rows 150 | Rows of URLs, a cache of targets, and other zstd levels |
+| Host names: 2.5 times | **Missed.** No gain in wall time | Not computed. Tables, sorts and merges of strings take half of the CPU time. | Only the later stages changed |
+| `sssp` from text: 2 times | **Missed.** The whole job took 26.5 s instead of 33.6. `bfs` and `wcc` were not compared. | Weights take 8 bytes per edge in each stage | Encoded rows, and local copies |
+| 12 temporary bytes per edge | Met for prefixed ids (9.2 to 10.3; `cdlp` 12.0), Parquet (8.9) and R-MAT (7.8). **Missed** for lines in no order (12.2), URLs and host names (17) and weights (29). | Two stages' runs | Deleting runs early would meet more, but a loss would then restart the import |
+| More than 2^32 vertices | Tested with an index offset, also without edge lists | | |
+
+Lines in no order, Parquet, `--undirected`, R-MAT and 5,000 small files were profiled, but not compared with `83b555b`. The first and the third spend about 70 ns per record in a radix sort,
+and the planner spends 1 ms per file of string ids on its first row.
