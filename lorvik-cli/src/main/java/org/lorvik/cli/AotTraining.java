@@ -36,8 +36,6 @@ public final class AotTraining {
           "run cdlp --input /prefixed --output /labels --partitions 16 --iterations 30",
           "generate crawl --vertices 400000 --edges 6000000 --weighted --stored-graph"
               + " --partitions 128 --output /links",
-          "generate rmat --vertices 410000 --edges 100000 --seed 1 --output /changes",
-          "graph update /links --add-edges /changes --remove-edges /changes --output /updated",
           "run wcc --input /links --output /components1",
           "run bfs --input /links --output /depths1 --source 0",
           "run sssp --input /links --output /paths1 --source 0",
