@@ -51,6 +51,12 @@ Reading the dictionary with one cursor instead of in batches cut a URL graph's "
 
 Each update's edges had the count and the hash sum that DuckDB computed from the old edges and the changes, in this or an earlier commit's run. A quarter of the first row's update is the import of the changes by cold code.
 
+On idle cores, three runs of `993e08d` gave ratios of 0.49 for URLs (0.44 to 0.49), 0.45 for hashed ids (0.43 to 0.47) and **0.59 for prefixed ids (0.55 to 0.65), which misses the target**.
+[The manual](../docs/derived-graphs.md#speed) has the times. The four inputs ran concurrently, each on its own four cores, and only edge counts were checked. A job on a tiny graph already takes 1.4 s of the update's 5.1.
+No larger graph was timed, nor one whose values do not fit in a task's memory.
+
+Training the ahead-of-time cache on an update (`a5950dc3`) was removed. `993e08d` has it, besides other changes, and `668d6f4` does not; their updates took 5.1 and 5.3 s, 5.4 and 5.3 s, and 5.0 and 4.8 s.
+
 ## Found by the tests
 
 - An import refuses an edge that equals its file's header, and an unquoted `#N/A`. A CSV export's header is therefore skipped like a title, and an export quotes more ids than a job's output.
