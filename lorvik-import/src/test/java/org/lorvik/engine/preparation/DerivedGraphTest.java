@@ -23,6 +23,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.engine.graph.IdMap;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
@@ -309,6 +310,88 @@ class DerivedGraphTest {
         .containsEntry("dropped_duplicate_edges", "1")
         .containsEntry("dropped_self_loops", "1");
     assertThat(openGraph(result).getProperties().getInvalidWeightMessage()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# Undirected graph",
+        "% sym unweighted",
+        "%%MatrixMarket matrix coordinate pattern symmetric\n4 4 4"
+      })
+  void updateChangesBothDirectionsOfAGraphDeclaredUndirected(String banner) throws IOException {
+    String graph = importLines(banner, "2 1", "3 2", "4 3", "4 4");
+    writeFile("mem:/added", Stream.of("1 5"));
+    writeFile("mem:/removed", Stream.of("2 3"));
+    NamedGraph expected = readGraph(importLines("# Undirected graph", "2 1", "4 3", "4 4", "1 5"));
+    String copy = runJob(JobSpec.newBuilder().setImportGraph(createInput(graph).setReverse(true)));
+    String updated = runJob(JobSpec.newBuilder().setUpdateGraph(createUpdate(graph)));
+    writeFile("mem:/labels", Stream.of("1 1", "2 2", "3 3", "4 4"));
+    String contracted =
+        runJob(
+            JobSpec.newBuilder()
+                .setContractGraph(
+                    ContractSpec.newBuilder()
+                        .setLocation(graph)
+                        .setMapping(TableSpec.newBuilder().setLocation("mem:/labels"))));
+
+    for (String location : List.of(graph, copy, updated, contracted)) {
+      String result =
+          runJob(
+              JobSpec.newBuilder()
+                  .setUpdateGraph(
+                      createUpdate(location)
+                          .setRemoveEdges(TableSpec.newBuilder().setLocation("mem:/removed"))
+                          .putOptions("drop_duplicate_edges", "true")));
+      assertThat(readGraph(result))
+          .isEqualTo(
+              expected.withEdges(
+                  expected.edges().stream()
+                      .filter(
+                          edge ->
+                              !location.equals(contracted)
+                                  || !edge.source().equals(edge.target()))));
+    }
+  }
+
+  @Test
+  void importKeepsBothDirectionsOfAGraphDeclaredUndirected() throws IOException {
+    String graph = importLines("# Undirected graph", "1 2", "2 3", "3 3");
+    NamedGraph expected = readGraph(graph);
+    for (InputSpec.Builder input :
+        List.of(
+            createInput(graph).setUndirected(true),
+            createInput(graph).putOptions("drop_duplicate_edges", "true"))) {
+      assertThat(readGraph(runJob(JobSpec.newBuilder().setImportGraph(input))))
+          .isEqualTo(new NamedGraph(expected.vertices(), expected.edges(), input.getUndirected()));
+    }
+    String filtered =
+        runJob(
+            JobSpec.newBuilder()
+                .setImportGraph(createInput(graph).putOptions("filter", "source!=3")));
+
+    assertThat(readGraph(filtered).edges())
+        .containsExactly(new Link("1", "2", 1), new Link("2", "1", 1));
+  }
+
+  @Test
+  void updateRefusesAGraphWithAnAmbiguousDirection() throws IOException {
+    String skewSymmetric =
+        importLines("%%MatrixMarket matrix coordinate real skew-symmetric", "2 2 1", "2 1 5");
+    String filtered =
+        runJob(
+            JobSpec.newBuilder()
+                .setImportGraph(createInput(skewSymmetric).putOptions("filter", "weight>0")));
+    writeFile("mem:/mixed/a", Stream.of("% sym unweighted", "1 2"));
+    writeFile("mem:/mixed/b", Stream.of("% asym unweighted", "2 3"));
+    String mixed = runJob(JobSpec.newBuilder().setImportGraph(createInput("mem:/mixed")));
+    writeFile("mem:/added", Stream.of("1 3"));
+
+    for (String graph : List.of(skewSymmetric, filtered, mixed)) {
+      assertFailure(
+          JobSpec.newBuilder().setUpdateGraph(createUpdate(graph)),
+          "direction of changes to " + graph + " is ambiguous");
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.util.List;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.preparation.derived.scan.DeclaredDirection;
 import org.lorvik.engine.preparation.derived.scan.DerivationTask;
 import org.lorvik.engine.preparation.derived.scan.InvalidWeights;
 import org.lorvik.engine.preparation.derived.scan.MappedEdges;
@@ -29,6 +30,7 @@ final class EdgeCondition {
 
   private final DerivationTask task;
   private final StoredGraph graph;
+  private final boolean isSymmetric;
   private final RowFilter filter;
   private final RecordBatch keptEdges = new RecordBatch();
   private long droppedCount;
@@ -37,6 +39,7 @@ final class EdgeCondition {
   EdgeCondition(DerivationTask task) throws IOException {
     this.task = task;
     graph = task.getGraph();
+    isSymmetric = DeclaredDirection.isSymmetric(graph);
     InputSpec input = task.step.getInput();
     InputOptions options =
         InputOptions.create(input.getOptionsMap(), false)
@@ -93,8 +96,7 @@ final class EdgeCondition {
       throws IOException {
     long weightBits = edges.weights[index];
     if (acceptsEdge(source, target, weightBits)
-        && (!graph.isUndirected()
-            || acceptsEdge(/* source= */ target, /* target= */ source, weightBits))) {
+        && (!isSymmetric || acceptsEdge(/* source= */ target, /* target= */ source, weightBits))) {
       keptEdges.addRecord(edges.keys[index], edges.values[index], weightBits, sink);
     } else {
       droppedCount++;

@@ -3,6 +3,7 @@ package org.lorvik.engine.preparation.derived;
 import java.io.IOException;
 import java.util.function.LongConsumer;
 import org.lorvik.engine.preparation.derived.contract.EdgeContraction;
+import org.lorvik.engine.preparation.derived.scan.DeclaredDirection;
 import org.lorvik.engine.preparation.derived.scan.DerivationTask;
 import org.lorvik.engine.preparation.derived.scan.IdRequestStage;
 import org.lorvik.engine.preparation.derived.scan.InvalidWeights;
@@ -48,6 +49,7 @@ public final class GraphReadStage implements PreparationStage {
         .getManifestBuilder()
         .getPropertiesBuilder()
         .setInvalidWeightMessage(InvalidWeights.selectMessage(derivation.getGraph(), data))
+        .putAllInputSummary(DeclaredDirection.createSummary(derivation))
         .putAllInputSummary(
             derivation.step.getKeepsSummary()
                 ? derivation.getGraph().getProperties().getInputSummaryMap()

@@ -10,6 +10,7 @@ import org.lorvik.engine.graph.SectionTable;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.JobLocations;
+import org.lorvik.engine.preparation.derived.scan.DeclaredDirection;
 import org.lorvik.engine.preparation.derived.scan.VertexLookup;
 import org.lorvik.engine.preparation.task.PreparationTask;
 import org.lorvik.engine.preparation.task.StoredInputs;
@@ -51,6 +52,11 @@ final class StepPlanner {
       steps.addStep(input).setContract(spec.getContractGraph());
     } else if (spec.hasUpdateGraph()) {
       StoredGraph graph = steps.requireGraph(input.getLocation());
+      if (DeclaredDirection.fromGraph(graph) == DeclaredDirection.AMBIGUOUS) {
+        throw new JobFailedException(
+            "the direction of changes to %s is ambiguous, because only some of its files were undirected, or a Matrix Market file with a negative weight may have been skew-symmetric; import the files with --undirected to change both directions, or import the output of 'lorvik graph export' to change one"
+                .formatted(input.getLocation()));
+      }
       UpdateSpec.Builder update = spec.getUpdateGraph().toBuilder();
       steps.importChanges(graph, update.getAddEdgesBuilder());
       steps.importChanges(graph, update.getRemoveEdgesBuilder());
@@ -149,7 +155,7 @@ final class StepPlanner {
     InputSpec.Builder input =
         InputSpec.newBuilder()
             .setLocation(edges.getLocation())
-            .setUndirected(graph.isUndirected())
+            .setUndirected(DeclaredDirection.isSymmetric(graph))
             .setVertexOrder(VertexOrder.VERTEX_ORDER_ID);
     if (graph.getDictionary() != null && findGraph(edges.getLocation()) == null) {
       input.putOptions("id_type", IdType.STRING.getName());

@@ -32,7 +32,11 @@ final class EdgeCursor implements AutoCloseable {
   EdgeCursor(DerivationTask task, int graphIndex, long firstEdge, long endEdge) {
     this.task = task;
     graph = task.getGraph(graphIndex);
-    readsOneDirection = graph.isUndirected() && !task.step.hasUpdate();
+    readsOneDirection =
+        !task.step.hasUpdate()
+            && (task.step.getInput().getUndirected()
+                ? DeclaredDirection.isSymmetric(graph)
+                : graph.isUndirected());
     firstEdges =
         graph.getAdjacencyTable(EdgeDirection.OUT).getFirstElementIndexes(SectionKind.TARGETS);
     nextEdge = firstEdge;

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.JobFailedException;
+import org.lorvik.engine.preparation.derived.scan.DeclaredDirection;
 import org.lorvik.engine.preparation.derived.scan.DerivationStage;
 import org.lorvik.engine.preparation.derived.scan.DerivationTask;
 import org.lorvik.engine.preparation.derived.scan.IdKeys;
@@ -42,6 +43,7 @@ public final class VertexMergeStage implements DerivationStage {
             .getManifestBuilder()
             .getPropertiesBuilder()
             .setUndirected(graph.isUndirected())
+            .putAllInputSummary(DeclaredDirection.createSummary(planner))
             .setWeighted(
                 graph.isWeighted()
                     || new EdgeFilter(planner.step.getInput().getOptionsMap()).sumsWeights);

@@ -1,0 +1,61 @@
+package org.lorvik.engine.preparation.derived.scan;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.preparation.task.EdgeFilter;
+import org.lorvik.engine.proto.GraphProperties;
+import org.lorvik.formats.input.summary.InputReading;
+
+/**
+ * What the input files declared about a graph that was imported without --undirected. Its manifest
+ * has that only in the input summary, so each derivation step copies it to its result.
+ */
+public enum DeclaredDirection {
+  /** No file declared itself undirected, or the graph was imported with --undirected. */
+  NONE,
+  /** Every edge has a reverse edge with the same weight. */
+  UNDIRECTED,
+  /** Only some files were undirected, or a Matrix Market file may have been skew-symmetric. */
+  AMBIGUOUS;
+
+  private static final String DIRECTION_KEY = "input_direction";
+  private static final String AMBIGUOUS_VALUE = "partly undirected, or possibly skew-symmetric";
+
+  public static DeclaredDirection fromGraph(StoredGraph graph) {
+    GraphProperties properties = graph.getProperties();
+    String direction = properties.getInputSummaryOrDefault(DIRECTION_KEY, "");
+    if (direction.equals(InputReading.DECLARED_UNDIRECTED)) {
+      // A skew-symmetric matrix has the same summary, and a negative weight unless it is all zero.
+      return properties.getInputSummaryOrDefault("input_format", "").contains("mtx")
+              && !properties.getInvalidWeightMessage().isEmpty()
+          ? AMBIGUOUS
+          : UNDIRECTED;
+    }
+    return direction.contains(InputReading.DECLARED_UNDIRECTED) || direction.equals(AMBIGUOUS_VALUE)
+        ? AMBIGUOUS
+        : NONE;
+  }
+
+  /** Returns whether {@code graph} is undirected, by --undirected or by its files' declaration. */
+  public static boolean isSymmetric(StoredGraph graph) {
+    return graph.isUndirected() || fromGraph(graph) == UNDIRECTED;
+  }
+
+  /** Returns the input summary's entries that keep the declaration in the step's result. */
+  public static Map<String, String> createSummary(DerivationTask planner) {
+    DeclaredDirection direction = fromGraph(planner.getGraph());
+    Map<String, String> summary = new HashMap<>();
+    if (direction == NONE || planner.step.getInput().getUndirected()) {
+      return summary;
+    }
+    summary.put(
+        DIRECTION_KEY,
+        direction == UNDIRECTED ? InputReading.DECLARED_UNDIRECTED : AMBIGUOUS_VALUE);
+    if (direction == UNDIRECTED
+        && new EdgeFilter(planner.step.getInput().getOptionsMap()).dropsDuplicates) {
+      summary.put(InputReading.SELF_LOOPS_KEY, "undirected");
+    }
+    return summary;
+  }
+}
