@@ -30,6 +30,11 @@ public final class JavaCommands {
   /** Below this memory limit, 2 MiB pages would waste a noticeable part of a worker's share. */
   private static final long HUGE_PAGE_MIN_MEMORY_BYTES = 1L << 30;
 
+  /** As in bin/lorvik: huge pages, which stay for reuse (journal/freed-memory.md). */
+  private static final String HUGE_PAGE_TUNABLES =
+      ":glibc.malloc.hugetlb=1:glibc.malloc.mmap_max=0"
+          + ":glibc.malloc.trim_threshold=0x7fffffffffffffff";
+
   /**
    * From 16 workers per core, the coordinators need priority over the workers. With fewer, the
    * heartbeat timeout is too short for a worker that yields to every other process.
@@ -128,7 +133,7 @@ public final class JavaCommands {
         .putIfAbsent(
             "GLIBC_TUNABLES",
             "glibc.malloc.arena_max=1"
-                + (memoryBytes >= HUGE_PAGE_MIN_MEMORY_BYTES ? ":glibc.malloc.hugetlb=1" : ""));
+                + (memoryBytes >= HUGE_PAGE_MIN_MEMORY_BYTES ? HUGE_PAGE_TUNABLES : ""));
     return builder;
   }
 

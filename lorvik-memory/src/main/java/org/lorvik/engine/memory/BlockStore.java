@@ -18,6 +18,7 @@ final class BlockStore {
   private final BufferManager.Environment environment;
   private final PageProtection protection;
   final EvictionPolicy policy = new EvictionPolicy();
+  final FreedPages freedPages = new FreedPages();
   private final FreeBlockCache cache = new FreeBlockCache();
   private volatile boolean evictsEagerly = BoundsChecker.IS_ENABLED;
   private volatile boolean hasEvictedBlocks;
@@ -293,8 +294,9 @@ final class BlockStore {
   }
 
   private void freeBlock(Block block) {
+    boolean discardsPages = hasEvictedBlocks && !evictsEagerly;
     try (var _ = lock.releaseLock()) {
-      if (hasEvictedBlocks && !evictsEagerly && block.state == State.RESIDENT) {
+      if (discardsPages && block.state == State.RESIDENT) {
         // The C allocator would keep these pages, while a load takes new ones.
         NativeAllocator.discardPages(block);
       }
@@ -302,6 +304,7 @@ final class BlockStore {
       NativeAllocator.freeBytes(block.address, block.capacity);
     }
     if (block.state == State.RESIDENT) {
+      freedPages.addFreedBytes(discardsPages ? 0 : block.capacity);
       releaseMemory(block.capacity);
     } else {
       addEvictedBytes(-block.capacity);

@@ -213,6 +213,7 @@ public final class BufferManager {
     }
     return () -> {
       try (var _ = lock.acquireLock()) {
+        store.freedPages.addFreedBytes(size);
         store.releaseMemory(size);
       }
     };
@@ -454,11 +455,18 @@ public final class BufferManager {
   private NativeBuffer createBuffer(long size, boolean isReusable) {
     long capacity = isReusable ? FreeBlockCache.roundCapacity(size) : size;
     Block cached;
+    boolean releasesPages = false;
     try (var _ = lock.acquireLock()) {
       cached = isReusable ? store.takeCachedBlock(capacity) : null;
       if (cached == null) {
         arbiter.reserveMemory(capacity, Shortage.WAIT);
+        releasesPages =
+            environment.mayBlock.getAsBoolean()
+                && store.freedPages.pollRelease(store.getResidentBytes(), getLimitBytes());
       }
+    }
+    if (releasesPages) {
+      NativeAllocator.releaseFreePages();
     }
     long address = cached == null ? NativeAllocator.allocateBytes(capacity) : cached.address;
     if (address == 0) {

@@ -1,0 +1,8 @@
+# The main job on 64 and 300 machines
+
+## The questions
+
+1. Which code takes the CPU time of the import and of a superstep on 64 two-core machines, and why does a sent byte cost 15 ns there, against 6.6 on one stream?
+   One host has neither their tunnels nor their stolen time, and 16 machines have half of the remote copies per vertex.
+2. What does each resulting change gain alone, and what do all gain against `950fe023` on the same machines?
+3. Where does the time go afterwards at the brief's size, with three losses?

@@ -1,0 +1,26 @@
+package org.lorvik.engine.memory;
+
+/**
+ * An upper bound of the freed bytes that the C allocator keeps resident. Their reuse avoids page
+ * faults, so they stay until they and the buffers could exceed the memory limit. Not thread-safe.
+ * See journal/freed-memory.md.
+ */
+final class FreedPages {
+  // A release visits every free chunk, so it waits for at least this share of the limit.
+  private static final int MIN_RELEASE_DIVISOR = 32;
+
+  private long freedBytes;
+
+  void addFreedBytes(long size) {
+    freedBytes += size;
+  }
+
+  /** Returns whether the caller must run {@link NativeAllocator#releaseFreePages}. */
+  boolean pollRelease(long residentBytes, long limitBytes) {
+    if (freedBytes <= Math.max(limitBytes - residentBytes, limitBytes / MIN_RELEASE_DIVISOR)) {
+      return false;
+    }
+    freedBytes = 0;
+    return true;
+  }
+}
