@@ -6,3 +6,4 @@
    One host has neither their tunnels nor their stolen time, and 16 machines have half of the remote copies per vertex.
 2. What does each resulting change gain alone, and what do all gain against `950fe023` on the same machines?
 3. Where does the time go afterwards at the brief's size, with three losses?
+4. What limits the job on 300 machines once those changes are in? Its supersteps were three times as long as on 64 with the same load, and no run there has had a profile.
