@@ -11,14 +11,20 @@ import java.util.Objects;
 
 /** Writes a local file under a temporary name and renames it on commit. */
 final class FileOutput extends AtomicOutput {
-  private static final int BUFFER_SIZE = 32 << 10;
+  private static final int INITIAL_BUFFER_SIZE = 32 << 10;
+
+  /**
+   * Aligned writes of this size let Linux cache the file in large folios, which take a third of the
+   * CPU time to write, read and delete.
+   */
+  private static final int WRITE_SIZE = 256 << 10;
 
   private final Path path;
   private final Path temporaryPath;
   private final Durability durability;
   private final DirectorySync directorySync;
   private final FileChannel channel;
-  private final MemorySegment buffer = MemorySegment.ofArray(new byte[BUFFER_SIZE]);
+  private MemorySegment buffer = MemorySegment.ofArray(new byte[INITIAL_BUFFER_SIZE]);
   private long bufferedSize;
 
   FileOutput(String location, Path path, Durability durability, DirectorySync directorySync)
@@ -34,15 +40,18 @@ final class FileOutput extends AtomicOutput {
 
   @Override
   protected void appendContent(MemorySegment source) throws IOException {
-    if (bufferedSize + source.byteSize() > BUFFER_SIZE) {
-      flushBuffer();
+    long position = 0;
+    if (bufferedSize + source.byteSize() >= WRITE_SIZE) {
+      if (bufferedSize > 0) {
+        position = WRITE_SIZE - bufferedSize;
+        appendToBuffer(source.asSlice(0, position));
+        flushBuffer();
+      }
+      long directSize = (source.byteSize() - position) / WRITE_SIZE * WRITE_SIZE;
+      writeToChannel(source.asSlice(position, directSize));
+      position += directSize;
     }
-    if (source.byteSize() >= BUFFER_SIZE) {
-      writeToChannel(source);
-    } else {
-      MemorySegment.copy(source, 0, buffer, bufferedSize, source.byteSize());
-      bufferedSize += source.byteSize();
-    }
+    appendToBuffer(source.asSlice(position));
   }
 
   @Override
@@ -63,6 +72,14 @@ final class FileOutput extends AtomicOutput {
     try (channel) {
       Files.deleteIfExists(temporaryPath);
     }
+  }
+
+  private void appendToBuffer(MemorySegment source) {
+    if (bufferedSize + source.byteSize() > buffer.byteSize()) {
+      buffer = MemorySegment.ofArray(new byte[WRITE_SIZE]).copyFrom(buffer);
+    }
+    MemorySegment.copy(source, 0, buffer, bufferedSize, source.byteSize());
+    bufferedSize += source.byteSize();
   }
 
   private void flushBuffer() throws IOException {
