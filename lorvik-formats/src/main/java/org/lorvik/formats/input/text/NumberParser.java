@@ -36,6 +36,14 @@ final class NumberParser {
           .map(count -> count <= 0 ? 0 : -1L << Byte.SIZE * Math.max(0, Long.BYTES - count))
           .toArray();
 
+  /**
+   * By the count of further digits: with any of those, 16 digits below this number fit in 64 bits.
+   */
+  private static final long[] PREFIX_LIMITS =
+      LongStream.of(POWERS_OF_TEN)
+          .map(scale -> Long.divideUnsigned(-1, Math.max(2, scale)))
+          .toArray();
+
   /** The result of {@link #scanPlainId}. */
   long scannedId;
 
@@ -167,15 +175,15 @@ final class NumberParser {
     do {
       int target = position + length + 1;
       int end = target + length;
-      long digits = ByteWords.getWord(bytes, end - Long.BYTES) ^ ZERO_DIGITS;
-      long differences =
-          (ByteWords.getWord(bytes, target) ^ firstWord)
-              | (ByteWords.getWord(bytes, end - 2 * Long.BYTES) ^ prefixWord)
-              | markNonDigits(digits);
-      if ((differences | rangeErrors) == 0) {
-        targets[count] = base + applySign(convertDigitBytes(digits), sign);
+      if (ByteWords.getWord(bytes, target) == firstWord
+          && ((ByteWords.getWord(bytes, end - 2 * Long.BYTES) ^ prefixWord)
+                  | markNonDigits(getDigits(bytes, end - Long.BYTES))
+                  | rangeErrors)
+              == 0) {
+        targets[count] =
+            base + applySign(convertDigitBytes(getDigits(bytes, end - Long.BYTES)), sign);
       } else {
-        end = scanPlainId(bytes, target);
+        end = scanLongId(bytes, target);
         targets[count] = scannedId;
       }
       if (end >= 0 && bytes[end] == '\n' && allowsOnlyIds) {
@@ -192,6 +200,35 @@ final class NumberParser {
     } while (count < targets.length && position < limit && isSourceAt(bytes, position));
     row.count = count;
     return position;
+  }
+
+  /** Like {@link #scanPlainId}, but faster for 16 or more digits, which most hashes have. */
+  private int scanLongId(byte[] bytes, int start) {
+    int signLength = (((bytes[start] & 255) ^ '-') - 1) >>> 31;
+    int first = start + signLength;
+    long highDigits = getDigits(bytes, first);
+    long middleDigits = getDigits(bytes, first + Long.BYTES);
+    long lowDigits = getDigits(bytes, first + 2 * Long.BYTES);
+    int lowCount = Long.numberOfTrailingZeros(markNonDigits(lowDigits)) >>> 3;
+    long prefix = convertDigitBytes(highDigits) * WORD_SCALE + convertDigitBytes(middleDigits);
+    // Two shifts give 0 for a count of 0.
+    long magnitude =
+        prefix * POWERS_OF_TEN[lowCount]
+            + convertDigitBytes(lowDigits << (32 - 4 * lowCount) << (32 - 4 * lowCount));
+    long signErrors =
+        ((highDigits & 255) - 1)
+            | (PREFIX_LIMITS[lowCount] - 1 - prefix)
+            | (hasUnsignedIds ? -signLength : magnitude);
+    if ((markNonDigits(highDigits) | markNonDigits(middleDigits) | signErrors >>> 63) != 0) {
+      return scanPlainId(bytes, start);
+    }
+    scannedId = applySign(magnitude, -signLength);
+    return first + 2 * Long.BYTES + lowCount;
+  }
+
+  /** Returns the word at {@code start}, in which a digit is a byte from 0 to 9. */
+  private static long getDigits(byte[] bytes, int start) {
+    return ByteWords.getWord(bytes, start) ^ ZERO_DIGITS;
   }
 
   private boolean isSourceAt(byte[] bytes, int start) {
