@@ -105,9 +105,9 @@ public final class PartitionSampler implements AutoCloseable {
 
   void addVertices(long[] ids, int count) {
     hashIds(ids, count);
-    for (int index = findHash(0, count, maxVertexHash);
+    for (int index = findHash(0, count, maxVertexHash >> 2);
         index < count;
-        index = findHash(index + 1, count, maxVertexHash)) {
+        index = findHash(index + 1, count, maxVertexHash >> 2)) {
       addVertex(ids[index]);
     }
   }
@@ -242,7 +242,7 @@ public final class PartitionSampler implements AutoCloseable {
   // The compiler vectorizes these two loops.
   private void hashIds(long[] ids, int count) {
     for (int index = 0; index < count; index++) {
-      hashes[index] = StoredHash.mixBits(ids[index]);
+      hashes[index] = StoredHash.mixBits(ids[index]) >> 2;
     }
   }
 
@@ -255,15 +255,18 @@ public final class PartitionSampler implements AutoCloseable {
     }
   }
 
+  /** Both the hashes and {@code maxHash} have 62 bits, so their differences do not overflow. */
   private int findHash(int start, int end, long maxHash) {
     long[] values = hashes;
+    long limit = maxHash + 1;
     int index = start;
     // One branch tests four hashes.
     while (index + 4 <= end
-        && Math.min(
-                Math.min(values[index], values[index + 1]),
-                Math.min(values[index + 2], values[index + 3]))
-            > maxHash) {
+        && ((values[index] - limit)
+                | (values[index + 1] - limit)
+                | (values[index + 2] - limit)
+                | (values[index + 3] - limit))
+            >= 0) {
       index += 4;
     }
     while (index < end && values[index] > maxHash) {

@@ -74,14 +74,21 @@ final class ColumnEncoder {
       }
       remainingRowSkipCount = SKIPPED_FRAME_COUNT;
     }
-    if (hasWideValues(frame) && --remainingRepetitionSkipCount < 0) {
+    boolean isWide = hasWideValues(frame);
+    if (isWide && --remainingRepetitionSkipCount < 0) {
       if (repetitions.tryAppendValues(frame.values, frame.count, section)) {
         remainingRepetitionSkipCount = 0;
         return;
       }
       remainingRepetitionSkipCount = SKIPPED_FRAME_COUNT;
     }
-    appendColumn(frame.values, frame.count, section);
+    if (isWide && (!predictsValues || remainingSkipCount > 0)) {
+      remainingSkipCount--;
+      appendHeader(0, 0, Long.SIZE, section);
+      appendFields(frame.values, frame.count, Long.SIZE, section);
+    } else {
+      appendColumn(frame.values, frame.count, section);
+    }
   }
 
   /** Appends the first {@code count} values of {@code column} to {@code section}. */
@@ -216,7 +223,11 @@ final class ColumnEncoder {
     int byteCount = PackedColumn.countBytes(count, bitCount);
     if (byteCount > 0) {
       long address = section.reserveBytes(byteCount);
-      BitPacking.packValues(fields, 0, count, address, 0, bitCount);
+      if (bitCount == Long.SIZE) {
+        WordSort.storeWords(fields, 0, address, 0, count);
+      } else {
+        BitPacking.packValues(fields, 0, count, address, 0, bitCount);
+      }
       section.appendReservedBytes(address + byteCount);
     }
   }

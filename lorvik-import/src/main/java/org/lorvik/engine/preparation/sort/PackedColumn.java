@@ -103,6 +103,8 @@ final class PackedColumn {
   private static long unpackFields(long address, int count, int bitCount, long[] values) {
     if (bitCount == 0) {
       Arrays.fill(values, 0, count, 0);
+    } else if (bitCount == Long.SIZE) {
+      WordSort.loadWords(address, 0, values, 0, count);
     } else {
       BitPacking.unpackValues(address, 0, bitCount, values, 0, count);
     }

@@ -97,7 +97,7 @@ final class PackedRecords extends SortBuffer {
 
   @Override
   public void getRecords(int first, RecordBatch batch) {
-    WordSort.loadWords(words.getAddress(), first, chunk, batch.count);
+    WordSort.loadWords(words.getAddress(), first, chunk, 0, batch.count);
     unpackRecords(batch);
   }
 
@@ -153,7 +153,7 @@ final class PackedRecords extends SortBuffer {
             keys.chooseBase(WORD_BITS - valueBits), values.chooseBase(valueBits), valueBits);
     for (int first = 0; first < count; first += chunk.length) {
       int chunkCount = Math.min(chunk.length, count - first);
-      WordSort.loadWords(words.getAddress(), first, chunk, chunkCount);
+      WordSort.loadWords(words.getAddress(), first, chunk, 0, chunkCount);
       packing.convertWords(chunk, chunkCount, target);
       WordSort.storeWords(chunk, 0, words.getAddress(), first, chunkCount);
     }

@@ -10,8 +10,8 @@ import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.SortedRun;
 
 /**
- * Writes runs of records that arrive in rows with near values, such as a page's links. It encodes
- * each row when it arrives, sorts one entry per row, and copies the encoded rows to the run.
+ * Writes runs of records that arrive in rows, such as a page's links. It sorts one entry per row,
+ * and copies the rows to the run. Rows with near values are encoded when they arrive.
  */
 final class RowSorter implements RunSorter {
   private static final int PREFETCH_COUNT = 32;
@@ -19,7 +19,7 @@ final class RowSorter implements RunSorter {
   private static final int MAX_BATCH_BYTES =
       RowDeltas.getMaxRowBytes(RecordBatch.CAPACITY) + RecordBatch.CAPACITY * Long.BYTES;
 
-  // An entry's value has the row's offset, the size of its differences, its count and this flag.
+  // An entry's value has the row's offset, the size of its values, its count and this flag.
   private static final int OFFSET_SHIFT = 32;
   private static final int SIZE_SHIFT = 16;
   private static final int COUNT_MASK = 0x1ff;
@@ -29,6 +29,10 @@ final class RowSorter implements RunSorter {
   private final long memoryBytes;
   private final long maxRowBytes;
   private final int frameCapacity;
+
+  /** Whether a row holds {@link RowDeltas} instead of an int64 per value. */
+  private final boolean encodesRows;
+
   private final RecordBuffer entries;
 
   // The frame that is being written, and its values.
@@ -42,7 +46,8 @@ final class RowSorter implements RunSorter {
   /** Keeps the compiler from removing the loads that prefetch the rows. */
   long prefetchedBits;
 
-  RowSorter(SortContext task, long memoryBytes) {
+  RowSorter(SortContext task, long memoryBytes, RecordBatch firstBatch) {
+    encodesRows = hasNearValues(task, firstBatch);
     this.task = task;
     this.memoryBytes = memoryBytes;
     // The old and the new buffer exist together while the rows grow.
@@ -52,12 +57,11 @@ final class RowSorter implements RunSorter {
     rows = task.getBufferManager().allocateBuffer(0);
   }
 
-  /** Returns whether records that start with {@code batch} are likely to have such rows. */
-  static boolean isSuitable(SortContext task, RecordBatch batch) {
+  private static boolean hasNearValues(SortContext task, RecordBatch batch) {
     try (SectionBuilder scratch = new SectionBuilder(task.getBufferManager())) {
       RowBatch rows = new RowBatch(PackedColumn.MAX_VALUE_COUNT);
       rows.setRecords(batch, 0, Math.min(batch.count, PackedColumn.MAX_VALUE_COUNT), false);
-      return GroupedRecords.isSuitable(batch) && new RowDeltas().tryEncodeValues(rows, scratch);
+      return new RowDeltas().tryEncodeValues(rows, scratch);
     }
   }
 
@@ -97,7 +101,12 @@ final class RowSorter implements RunSorter {
   private void addRow(RecordBatch batch, int start, int end, boolean isWeighted) {
     int count = end - start;
     long address = rows.getAddress() + usedBytes;
-    int size = RowDeltas.encodeRow(batch.keys[start], batch.values, start, end, address);
+    int size = count * Long.BYTES;
+    if (encodesRows) {
+      size = count + RowDeltas.encodeRow(batch.keys[start], batch.values, start, end, address);
+    } else {
+      WordSort.storeWords(batch.values, start, address, 0, count);
+    }
     entries.addRecord(
         batch.keys[start],
         (long) usedBytes << OFFSET_SHIFT
@@ -105,9 +114,9 @@ final class RowSorter implements RunSorter {
             | (isWeighted ? WEIGHTED_FLAG : 0)
             | count,
         RecordSink.UNIT_WEIGHT);
-    usedBytes += count + size;
+    usedBytes += size;
     if (isWeighted) {
-      WordSort.storeWords(batch.weights, start, address + count + size, 0, count);
+      WordSort.storeWords(batch.weights, start, address + size, 0, count);
       usedBytes += count * Long.BYTES;
     }
   }
@@ -139,9 +148,13 @@ final class RowSorter implements RunSorter {
       }
       long address = rows.getAddress() + (entry >>> OFFSET_SHIFT);
       int size = (int) entry >>> SIZE_SHIFT;
-      deltas.addRow(address, count, size);
+      if (encodesRows) {
+        deltas.addRow(address, count, size - count);
+      } else {
+        WordSort.loadWords(address, 0, frame.values, frame.count, count);
+      }
       if ((entry & WEIGHTED_FLAG) != 0) {
-        copyWeights(address + count + size, count);
+        copyWeights(address + size, count);
       }
       frame.count += count;
       frame.keys[frame.rowCount] = entries.getKey(index);
@@ -154,28 +167,29 @@ final class RowSorter implements RunSorter {
       frame.setWeighted(true);
       Arrays.fill(frame.weights, RecordSink.UNIT_WEIGHT);
     }
-    for (int index = 0; index < count; index++) {
-      frame.weights[frame.count + index] = NativeMemory.getLong(address, index);
-    }
+    WordSort.loadWords(address, 0, frame.weights, frame.count, count);
   }
 
   private void flushFrame(RunWriter writer) throws IOException {
-    writer.addFrame(frame, deltas);
+    writer.addFrame(frame, encodesRows ? deltas : null);
     frame.rowCount = 0;
     frame.count = 0;
     frame.isWeighted = false;
   }
 
-  /** Loads the start of each row, so that their cache misses overlap. */
+  /** Loads the start and the end of each row, so that their cache misses overlap. */
   private void prefetchRows(int firstEntry, int endEntry) {
     long address = rows.getAddress();
     long bits = 0;
     for (int index = firstEntry; index < endEntry; index++) {
-      int offset = (int) (entries.getValue(index) >>> OFFSET_SHIFT);
+      long entry = entries.getValue(index);
+      int offset = (int) (entry >>> OFFSET_SHIFT);
+      int lastOffset = offset + ((int) entry >>> SIZE_SHIFT) - 1;
       bits |=
           NativeMemory.getByte(address, offset)
-              | NativeMemory.getByte(address, Math.min(offset + CACHE_LINE_BYTES, usedBytes))
-              | NativeMemory.getByte(address, Math.min(offset + 2 * CACHE_LINE_BYTES, usedBytes));
+              | NativeMemory.getByte(address, Math.min(offset + CACHE_LINE_BYTES, lastOffset))
+              | NativeMemory.getByte(address, Math.min(offset + 2 * CACHE_LINE_BYTES, lastOffset))
+ | NativeMemory.getByte(address, lastOffset);
     }
     prefetchedBits = bits;
   }

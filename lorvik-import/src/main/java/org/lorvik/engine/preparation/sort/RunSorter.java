@@ -13,9 +13,9 @@ public interface RunSorter extends BatchSink, AutoCloseable {
    * {@code memoryShare} sixteenths of the task's memory.
    */
   static RunSorter create(SortContext task, int memoryShare, RecordBatch firstBatch) {
-    return RowSorter.isSuitable(task, firstBatch)
+    return GroupedRecords.isSuitable(firstBatch)
         ? new RowSorter(
-            task, Math.min(task.getMemoryBytes(memoryShare), RecordSorter.getUsefulBytes(task)))
+            task, Math.min(task.getMemoryBytes(memoryShare), RecordSorter.getUsefulBytes(task)), firstBatch)
         : RecordSorter.createForShuffle(task, memoryShare);
   }
 

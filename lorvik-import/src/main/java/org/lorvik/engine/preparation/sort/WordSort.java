@@ -29,16 +29,14 @@ public final class WordSort implements AutoCloseable {
     scratch = manager.allocateBuffer(0);
   }
 
-  /**
-   * Copies {@code count} off-heap words from index {@code first} to the start of {@code target}.
-   */
-  static void loadWords(long address, long first, long[] target, int count) {
+  /** Copies {@code count} off-heap words from index {@code first} to {@code target[start]}. */
+  public static void loadWords(long address, long first, long[] target, int start, int count) {
     MemorySegment.copy(
-        getSegment(address, first, count), ValueLayout.JAVA_LONG_UNALIGNED, 0, target, 0, count);
+        getSegment(address, first, count), ValueLayout.JAVA_LONG_UNALIGNED, 0, target, start, count);
   }
 
   /** Copies {@code count} words from {@code source[start]} to the off-heap index {@code first}. */
-  static void storeWords(long[] source, int start, long address, long first, int count) {
+  public static void storeWords(long[] source, int start, long address, long first, int count) {
     MemorySegment.copy(
         source,
         start,
@@ -122,7 +120,7 @@ public final class WordSort implements AutoCloseable {
 
   private int loadChunk(long source, int first, int end, ObjIntConsumer<long[]> conversion) {
     int count = Math.min(chunk.length, end - first);
-    loadWords(source, first, chunk, count);
+    loadWords(source, first, chunk, 0, count);
     conversion.accept(chunk, count);
     return count;
   }
