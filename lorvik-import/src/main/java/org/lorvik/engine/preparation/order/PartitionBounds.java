@@ -65,11 +65,13 @@ final class PartitionBounds {
     for (int index = 0; index < batch.count; index++) {
       int bound = 2 * ((int) batch.keys[index] + distance);
       long highBits = batch.values[index];
-      int order =
-          bounds[bound] == highBits
-              ? Long.compare(batch.weights[index], bounds[bound + 1])
-              : Long.compare(highBits, bounds[bound]);
-      batch.keys[index] += distance & ~(order >> 31);
+      // The sign bit is that of the difference with its overflow corrected.
+      long difference = highBits - bounds[bound];
+      long order = difference ^ ((highBits ^ bounds[bound]) & (difference ^ highBits));
+      if (difference == 0) {
+        order = Long.compare(batch.weights[index], bounds[bound + 1]);
+      }
+      batch.keys[index] += distance & ~(order >> 63);
     }
   }
 }

@@ -18,12 +18,12 @@ final class RowRouting implements AutoCloseable {
   /** The ids of the dropped self-loops, whose vertices may have no other edge. */
   private final RecordSorter loopVertices;
 
-  /** By row of the current run. */
-  private final LongArray partitions;
+  /** By row of the current run, its key in the {@link RowShuffle}. */
+  private final LongArray rowKeys;
 
   private int rowCount;
   private long source;
-  private int partition;
+  private long rowKey;
   private long selfLoopCount;
 
   private RowRouting(ClusteringTask task) {
@@ -36,7 +36,7 @@ final class RowRouting implements AutoCloseable {
             context.getState().getManifest().getProperties().getWeighted(),
             8);
     loopVertices = RecordSorter.createForShuffle(context, 1);
-    partitions = new LongArray(task.getBufferManager(), 0);
+    rowKeys = new LongArray(task.getBufferManager(), 0);
   }
 
   /**
@@ -94,13 +94,18 @@ final class RowRouting implements AutoCloseable {
   public void close() {
     rows.close();
     loopVertices.close();
-    partitions.close();
+    rowKeys.close();
   }
 
   private void addSortKeys(RecordBatch batch) {
     bounds.findPartitions(batch);
-    partitions.reserveLength(rowCount + batch.count);
-    partitions.setValues(rowCount, batch.keys, 0, batch.count);
+    for (int index = 0; index < batch.count; index++) {
+      batch.keys[index] =
+          batch.keys[index] << RowShuffle.GROUP_BITS
+              | SortKeys.getClusterCode(batch.values[index], RowShuffle.GROUP_BITS);
+    }
+    rowKeys.reserveLength(rowCount + batch.count);
+    rowKeys.setValues(rowCount, batch.keys, 0, batch.count);
     rowCount += batch.count;
   }
 
@@ -113,13 +118,13 @@ final class RowRouting implements AutoCloseable {
     for (int row = 0, end; row < edges.rowCount; row = end) {
       if (rowCount == 0 || edges.keys[row] != source) {
         source = edges.keys[row];
-        partition = (int) partitions.getValue(rowCount++);
+        rowKey = rowKeys.getValue(rowCount++);
       }
       end = row + 1;
       while (end < edges.rowCount && edges.keys[end] == source) {
         end++;
       }
-      rows.addRow(partition, edges, row, end);
+      rows.addRows(rowKey, edges, row, end);
     }
   }
 }

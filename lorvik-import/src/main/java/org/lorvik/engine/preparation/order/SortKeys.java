@@ -31,6 +31,11 @@ final class SortKeys implements AutoCloseable {
     return SplitMix.mixBits(label) >>> (Long.SIZE - bitCount);
   }
 
+  /** Returns a hash of the largest cluster in a complete key, given its {@code highBits}. */
+  static long getClusterCode(long highBits, int bitCount) {
+    return getCode(highBits >>> (Long.SIZE - ROOT_CODE_BITS), bitCount);
+  }
+
   int getCount() {
     return words.getLength() / 2;
   }

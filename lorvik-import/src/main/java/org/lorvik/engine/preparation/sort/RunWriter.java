@@ -75,7 +75,7 @@ public final class RunWriter implements BatchSink, RowSink, AutoCloseable {
   }
 
   /** Returns the most records in a frame of a run for a sort buffer of {@code memoryBytes}. */
-  static int getFrameCapacity(long memoryBytes) {
+  public static int getFrameCapacity(long memoryBytes) {
     return Math.min(
         PackedColumn.MAX_VALUE_COUNT, RecordSorter.getBlockBytes(memoryBytes) / Long.BYTES);
   }
