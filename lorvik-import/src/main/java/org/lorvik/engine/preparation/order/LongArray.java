@@ -100,10 +100,15 @@ final class LongArray implements AutoCloseable {
     }
   }
 
-  /** Replaces each of the first {@code count} indexes in {@code column} by its element. */
-  void gatherValues(long[] column, int count) {
-    for (int index = 0; index < count; index++) {
-      column[index] = getValue((int) column[index]);
+  /**
+   * Sets {@code values[start, end)} to the elements at those {@code indexes}. Cache misses overlap
+   * only in a loop without other work.
+   */
+  void gatherValues(int[] indexes, long[] values, int start, int end) {
+    long base = address;
+    int limit = length;
+    for (int index = start; index < end; index++) {
+      values[index] = NativeMemory.getLong(base, Objects.checkIndex(indexes[index], limit));
     }
   }
 

@@ -8,6 +8,7 @@ import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSink;
 import org.lorvik.engine.proto.ClusteringState;
 import org.lorvik.engine.proto.RunKind;
+import org.lorvik.formats.input.ids.ByteWords;
 
 /**
  * The labels in the samples of a task's sources. Each source has consecutive <i>entries</i>: a
@@ -18,6 +19,7 @@ final class SourceLabels {
   static final long LAST = 1;
   private static final int COUNT_BITS = 4;
   private static final int LABEL_SHIFT = COUNT_BITS + 1;
+  private static final long BYTE_ONES = 0x0101010101010101L;
   private static final int TAG_MASK = (1 << LABEL_SHIFT) - 1;
 
   private final LongArray entries;
@@ -28,8 +30,12 @@ final class SourceLabels {
   private final LongArray paths;
 
   // The entries of a batch of slots, after those of a source that the previous batch left open.
-  private final long[] labels = new long[RecordBatch.CAPACITY + NeighborSample.MAX_SIZE];
-  private final long[] slots = new long[labels.length];
+  // A vote reads a whole sample's length from its source's first entry.
+  private final long[] labels = new long[RecordBatch.CAPACITY + 2 * NeighborSample.MAX_SIZE];
+  private final int[] slots = new int[labels.length];
+  private final byte[] counts = new byte[labels.length];
+  private final int[] bestSlots = new int[RecordBatch.CAPACITY];
+  private final long[] bestPaths = new long[RecordBatch.CAPACITY];
   private final int[] ends = new int[RecordBatch.CAPACITY];
   private int pendingCount;
 
@@ -197,50 +203,56 @@ final class SourceLabels {
   }
 
   private void addSlots(RecordBatch batch) {
-    int endCount = gatherLabels(batch);
+    int endCount = splitEntries(batch);
+    responses.gatherValues(slots, labels, pendingCount, pendingCount + batch.count);
     int start = 0;
     for (int source = 0; source < endCount; start = ends[source++]) {
-      voteForLabel(start, ends[source]);
+      bestSlots[source] = voteForLabel(start, ends[source]);
     }
+    if (paths.getLength() > 0) {
+      paths.gatherValues(bestSlots, bestPaths, 0, endCount);
+      for (int source = 0; source < endCount; source++) {
+        ClusterMerging.prependPath(sortKeys, sourceCount + source, bestPaths[source]);
+      }
+    }
+    sourceCount += endCount;
     pendingCount += batch.count - start;
     System.arraycopy(labels, start, labels, 0, pendingCount);
     System.arraycopy(slots, start, slots, 0, pendingCount);
+    System.arraycopy(counts, start, counts, 0, pendingCount);
   }
 
-  /** Appends the batch's slots and their labels, and returns how many sources end in it. */
-  private int gatherLabels(RecordBatch batch) {
+  /** Appends the batch's slots and counts, and returns how many sources end in it. */
+  private int splitEntries(RecordBatch batch) {
     int endCount = 0;
     for (int index = 0; index < batch.count; index++) {
       long entry = batch.values[index];
-      slots[pendingCount + index] = entry;
-      labels[pendingCount + index] = responses.getValue((int) (entry >>> LABEL_SHIFT));
+      slots[pendingCount + index] = (int) (entry >>> LABEL_SHIFT);
+      counts[pendingCount + index] = (byte) ((entry & TAG_MASK) >>> 1);
       ends[endCount] = pendingCount + index + 1;
       endCount += (int) (entry & LAST);
     }
     return endCount;
   }
 
-  /** Appends a source's distinct labels. The smallest wins a tie. */
-  private void voteForLabel(int start, int end) {
+  /** Appends a source's distinct labels, and returns the winner's slot. The smallest wins a tie. */
+  private int voteForLabel(int start, int end) {
     int firstEntry = entryCount;
     int nextEntry = firstEntry;
     long bestScore = 0;
-    // Each pass counts one label, and visits the remaining ones through a bit mask.
-    for (int remaining = (1 << (end - start)) - 1; remaining != 0; nextEntry++) {
-      int first = start + Integer.numberOfTrailingZeros(remaining);
-      long label = labels[first];
-      int count = 0;
-      for (int index = start; index < end; index++) {
-        int isEqual = (int) ((labels[index] ^ label) - 1 >>> 63);
-        count += ((int) slots[index] & TAG_MASK) >>> 1 & -isEqual;
-        remaining &= ~(isEqual << (index - start));
-      }
+    long sourceCounts = ByteWords.getWord(counts, start);
+    // Each pass counts one label. A mask has a byte for each entry that remains.
+    for (long remaining = -1L >>> -(Byte.SIZE * (end - start)); remaining != 0; nextEntry++) {
+      int first = Long.numberOfTrailingZeros(remaining) >>> 3;
+      long label = labels[start + first];
+      long matches = markEqualLabels(start, label) & remaining;
+      remaining ^= matches;
+      int count = (int) ((sourceCounts & matches) * BYTE_ONES >>> -Byte.SIZE);
       entries.setValue(nextEntry, createEntry(label, count));
       long score = (long) count << VertexKeys.BIT_COUNT | (VertexKeys.MASK - label);
-      bestScore =
-          Math.max(
-              bestScore,
-              (score << Byte.SIZE | (first - start)) << Byte.SIZE | (nextEntry - firstEntry));
+      long gain =
+          ((score << Byte.SIZE | first) << Byte.SIZE | (nextEntry - firstEntry)) - bestScore;
+      bestScore += gain & ~(gain >> 63);
     }
     int bestEntry = firstEntry + (byte) bestScore;
     long entry = entries.getValue(bestEntry);
@@ -248,11 +260,17 @@ final class SourceLabels {
     entries.setValue(firstEntry, entry);
     entries.addValue(nextEntry - 1, LAST);
     entryCount = nextEntry;
-    if (paths.getLength() > 0) {
-      long path =
-          paths.getValue((int) (slots[start + (byte) (bestScore >>> Byte.SIZE)] >>> LABEL_SHIFT));
-      ClusterMerging.prependPath(sortKeys, sourceCount, path);
+    return slots[start + (byte) (bestScore >>> Byte.SIZE)];
+  }
+
+  /**
+   * Returns a byte of ones for each of the eight labels from {@code start} that is {@code label}.
+   */
+  private long markEqualLabels(int start, long label) {
+    long matches = 0;
+    for (int index = 0; index < NeighborSample.MAX_SIZE; index++) {
+      matches |= ((labels[start + index] ^ label) - 1) >>> 63 << (Byte.SIZE * index);
     }
-    sourceCount++;
+    return matches * 255;
   }
 }
