@@ -28,15 +28,12 @@ public final class ChunkStage implements PreparationStage {
     PreparationResult.Builder result = PreparationResult.newBuilder();
     long[] firstIds = task.getFirstVertexIds();
     PreparationState state = task.getState();
+    PartitionVotes votes = state.hasClustering() ? new PartitionVotes(state.getClustering()) : null;
     try (ShuffleReader edges =
             state.hasClustering()
                 ? Clustering.openRows(task)
                 : task.openRuns(state.getEdgeRunsList(), firstIds);
         ShuffleReader vertices = task.openRuns(task.getState().getIdRunsList(), firstIds);
-        PartitionVotes votes =
-            state.hasClustering()
-                ? new PartitionVotes(task.getBufferManager(), state.getClustering())
-                : null;
         IdChunkBuilder chunks = new IdChunkBuilder(task, result, votes)) {
       RowSink edgeSink = votes == null ? chunks : Clustering.createRowDecoder(chunks);
       task.forEachItem(

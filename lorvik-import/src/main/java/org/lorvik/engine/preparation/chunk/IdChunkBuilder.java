@@ -24,9 +24,8 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
   /** Holds the sort records of both endpoints of one batch. */
   private static final long MIN_SORT_BYTES = 2 * RecordBatch.CAPACITY * 32;
 
+  private static final int MIN_SLOT_COUNT = 4 * RecordBatch.CAPACITY;
   private static final int MAX_SLOT_COUNT = 1 << 18;
-
-  private static final int SLOT_BYTES = 2 * Long.BYTES;
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   private final PreparationTask task;
@@ -36,10 +35,13 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
   /** In a clustered graph, these replace the ranks in a chunk's run of ids. */
   private final @Nullable PartitionVotes votes;
 
-  /** Records (id, number). */
+  /** Records (id, number). The high half of a number may have its use, for the votes. */
   private final RecordBuffer ids;
 
-  /** Per slot: an id, and its number, which is -1 in a free slot. */
+  /**
+   * Per slot: an id whose low bits, which the slot's index determines, are replaced by its number
+   * less {@link #numberBase}. Those are 0 in a free slot.
+   */
   private final long[] slots;
 
   private final int[] slotIndexes = new int[RecordBatch.CAPACITY];
@@ -48,6 +50,8 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
   /** A slot with a smaller number counts as free. */
   private int minCachedNumber;
 
+  private int numberBase = -1;
+  private long targetUse = PartitionVotes.NO_EDGE;
   private long edgeCount;
 
   /** Keeps the compiler from removing the loads that prefetch the slots. */
@@ -62,10 +66,9 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
 
     slots =
         new long
-            [2
-                * Integer.highestOneBit(
-                    Math.clamp(task.getMemoryBytes(1) / 2 / SLOT_BYTES, 1, MAX_SLOT_COUNT))];
-    Arrays.fill(slots, -1);
+            [Integer.highestOneBit(
+                Math.clamp(
+                    task.getMemoryBytes(1) / 2 / Long.BYTES, MIN_SLOT_COUNT, MAX_SLOT_COUNT))];
     long usefulBytes = 2 * RecordSorter.getUsefulBytes(task);
     ids =
         new RecordBuffer(
@@ -76,8 +79,12 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
 
   void startPartition(int partition) {
     if (votes != null) {
-      votes.startPartition(partition);
+      targetUse = PartitionVotes.getTargetUse(partition);
       minCachedNumber = ids.getCount();
+      // Slots that are cleared in the middle of a partition would repeat its ids.
+      if (minCachedNumber - numberBase > slots.length / 4) {
+        clearSlots();
+      }
     }
   }
 
@@ -85,10 +92,10 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
   @Override
   public void addRows(RowBatch rows) throws IOException {
     finishChunkIfFull(rows.rowCount + rows.count);
-    convertIdsToNumbers(rows.keys, rows.rowCount);
-    convertIdsToNumbers(rows.values, rows.count);
+    convertIdsToNumbers(rows.keys, rows.rowCount, targetUse);
+    convertIdsToNumbers(rows.values, rows.count, targetUse);
     if (votes != null) {
-      votes.addEdges(rows.keys, rows.rowCount, ids.getCount());
+      PartitionVotes.markSources(rows.keys, rows.rowCount, ids);
     }
     chunks.addRows(rows);
     edgeCount += rows.count;
@@ -102,10 +109,7 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
   /** Adds the keys as vertices. */
   void addVertexBatch(RecordBatch batch) throws IOException {
     finishChunkIfFull(batch.count);
-    convertIdsToNumbers(batch.keys, batch.count);
-    if (votes != null) {
-      votes.addVertices(ids.getCount());
-    }
+    convertIdsToNumbers(batch.keys, batch.count, PartitionVotes.NO_EDGE);
   }
 
   /** Adds the chunk, unless it is empty, to the task's result. */
@@ -115,16 +119,11 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
     }
     ids.sortRecords(false);
     try (RunWriter distinctIds = new RunWriter(task, chunks.getRunMemoryBytes(ids.getCount()))) {
-      BatchSink rankedIds = votes == null ? distinctIds : _ -> {};
-      chunks.finishChunk(ids.getCount(), sink -> rankIds(rankedIds, sink));
-      if (votes != null) {
-        votes.scanVotes(ids, distinctIds);
-      }
+      chunks.finishChunk(ids.getCount(), sink -> rankIds(distinctIds, sink));
       result.addIdRuns(distinctIds.commitRun());
     }
     ids.clearRecords();
-    minCachedNumber = 0;
-    Arrays.fill(slots, -1);
+    clearSlots();
   }
 
   @Override
@@ -139,7 +138,10 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
     }
   }
 
-  /** Writes records (id, rank) to {@code distinctIds}, and (rank, number) to {@code numberSink}. */
+  /**
+   * Writes records (id, rank or vote) to {@code distinctIds}, and (rank, number) to {@code
+   * numberSink}.
+   */
   private void rankIds(BatchSink distinctIds, BatchSink numberSink) throws IOException {
     RecordBatch batch = new RecordBatch();
     long previousId = ~ids.getKey(0);
@@ -147,12 +149,18 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
     for (int first = 0; first < ids.getCount(); first += RecordBatch.CAPACITY) {
       batch.count = Math.min(RecordBatch.CAPACITY, ids.getCount() - first);
       ids.getRecords(first, batch);
+      if (votes != null) {
+        votes.extractVotes(batch, distinctIds);
+      }
       previousId = rankRecords(batch, previousId, idCount);
       idCount += newIds.count;
-      if (newIds.count > 0) {
+      if (votes == null && newIds.count > 0) {
         distinctIds.addBatch(newIds);
       }
       numberSink.addBatch(batch);
+    }
+    if (votes != null) {
+      votes.finishChunk(distinctIds);
     }
   }
 
@@ -171,20 +179,30 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
     return previousId;
   }
 
-  private void convertIdsToNumbers(long[] column, int count) {
+  private void convertIdsToNumbers(long[] column, int count, long use) {
     int firstNumber = ids.getCount();
+    if (firstNumber + count - numberBase > slots.length) {
+      clearSlots();
+    }
     computeSlots(column, count);
     prefetchSlots(count);
-    numberNewIds(firstNumber, lookUpIds(column, count, firstNumber));
+    numberNewIds(use | firstNumber, lookUpIds(column, count, firstNumber));
     ids.tryAddRecords(newIds, 0, newIds.count);
   }
 
+  private void clearSlots() {
+    Arrays.fill(slots, 0);
+    minCachedNumber = ids.getCount();
+    numberBase = minCachedNumber - 1;
+  }
+
   private void computeSlots(long[] column, int count) {
+    int slotBits = Integer.numberOfTrailingZeros(slots.length);
     for (int index = 0; index < count; index++) {
       long id = column[index];
       // Consecutive ids get consecutive slots.
       slotIndexes[index] =
-          (int) (id + ((id >>> 12) * HASH_MULTIPLIER >>> 46)) << 1 & (slots.length - 1);
+          (int) (id + ((id >>> slotBits) * HASH_MULTIPLIER >>> -slotBits)) & (slots.length - 1);
     }
   }
 
@@ -203,18 +221,23 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
   private int lookUpIds(long[] column, int count, int firstNumber) {
     long[] table = slots;
     long[] newKeys = newIds.keys;
+    long numberMask = table.length - 1;
+    long minNumber = minCachedNumber - numberBase;
+    long base = numberBase;
     int newCount = 0;
     for (int index = 0; index < count; index++) {
       long id = column[index];
       int slot = slotIndexes[index];
-      long cachedNumber = table[slot + 1];
-      long missMask = -countDifference(table[slot], id) | (cachedNumber - minCachedNumber) >> 63;
-      long number = cachedNumber ^ ((cachedNumber ^ (firstNumber + newCount)) & missMask);
+      long highBits = id & ~numberMask;
+      // It exceeds the mask, as an unsigned number, if the slot has another id.
+      long cachedNumber = table[slot] ^ highBits;
+      long missMask =
+          (cachedNumber | (numberMask - cachedNumber) | (cachedNumber - minNumber)) >> 63;
+      long number = cachedNumber ^ ((cachedNumber ^ (firstNumber - base + newCount)) & missMask);
       newKeys[newCount] = id;
       newCount -= (int) missMask;
-      table[slot] = id;
-      table[slot + 1] = number;
-      column[index] = number;
+      table[slot] = highBits | number;
+      column[index] = base + number;
     }
     return newCount;
   }

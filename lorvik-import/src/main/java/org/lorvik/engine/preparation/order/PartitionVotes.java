@@ -1,8 +1,6 @@
 package org.lorvik.engine.preparation.order;
 
 import java.io.IOException;
-import java.util.Set;
-import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.preparation.sort.BatchSink;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordBuffer;
@@ -15,7 +13,7 @@ import org.lorvik.formats.generator.SplitMix;
  * chunks wins. A source has the priority 0, and a vertex without out-edges so joins a random one of
  * the partitions with an edge to it. No two partitions may share a number of the chunk.
  */
-public final class PartitionVotes implements AutoCloseable {
+public final class PartitionVotes {
   private static final int PARTITION_BITS = 20;
   private static final int PARTITION_MASK = (1 << PARTITION_BITS) - 1;
   private static final int PRIORITY_BITS = 11;
@@ -25,25 +23,31 @@ public final class PartitionVotes implements AutoCloseable {
 
   private static final long NO_VOTE = (long) MAX_PRIORITY << PARTITION_BITS;
 
-  // The uses of a number.
-  private static final long SOURCE = 1L << 2 * PARTITION_BITS;
-  private static final long TARGET = 2 * SOURCE;
-  private static final long NO_EDGE = 0;
+  // A use is in the high half of a number: a partition, and these flags.
+  public static final long NO_EDGE = 0;
+  private static final long HAS_EDGE = 1L << (Integer.SIZE + PARTITION_BITS);
+  private static final long IS_SOURCE = 2 * HAS_EDGE;
 
-  private final Set<Integer> emptyPartitions;
+  /**
+   * By partition, the partitions without edges directly before it. A hub leaves them, and its
+   * targets fill them.
+   */
+  private final int[] emptyCounts;
 
-  /** For each number: its use, its partition's {@link #emptyCount}, and its partition. */
-  private final LongArray usesByNumber;
+  private final long[] votes = new long[RecordBatch.CAPACITY];
+  private final RecordBatch distinct = new RecordBatch();
 
-  private int numberCount;
-  private int partition;
+  // The last id, whose numbers may continue in the next batch, and its smallest vote or -1.
+  private long lastId;
+  private long lastVote = -1;
 
-  /** The partitions without edges before this one. A hub leaves them, and its targets fill them. */
-  private int emptyCount;
-
-  public PartitionVotes(BufferManager manager, ClusteringState state) {
-    emptyPartitions = Set.copyOf(state.getEmptyPartitionsList());
-    usesByNumber = new LongArray(manager, 0);
+  public PartitionVotes(ClusteringState state) {
+    emptyCounts = new int[state.getPartitionCount()];
+    // The list ascends, and never has the last partition.
+    for (int partition : state.getEmptyPartitionsList()) {
+      emptyCounts[partition + 1] = emptyCounts[partition] + 1;
+      emptyCounts[partition] = 0;
+    }
   }
 
   /** Returns the amount that makes the values of a chunk's run of ids name their chunk. */
@@ -66,59 +70,41 @@ public final class PartitionVotes implements AutoCloseable {
         : vote & PARTITION_MASK;
   }
 
-  public void startPartition(int newPartition) {
-    partition = newPartition;
-    emptyCount = 0;
-    while (!emptyPartitions.contains(partition)
-        && emptyPartitions.contains(partition - emptyCount - 1)) {
-      emptyCount++;
+  /** Returns the use of a target of an edge of {@code partition}. */
+  public static long getTargetUse(int partition) {
+    return HAS_EDGE | (long) partition << Integer.SIZE;
+  }
+
+  /**
+   * Turns the first {@code count} of {@code numbers}, which index {@code ids}, from targets into
+   * sources.
+   */
+  public static void markSources(long[] numbers, int count, RecordBuffer ids) {
+    for (int index = 0; index < count; index++) {
+      int number = (int) numbers[index];
+      ids.setValue(number, ids.getValue(number) | IS_SOURCE);
     }
   }
 
   /**
-   * Declares the new numbers below {@code newNumberCount} to be targets, and then the first {@code
-   * count} of {@code sources} to be sources.
+   * Removes the uses from the next sorted records (id, use and number), and passes a record (id,
+   * encoded vote) for each distinct id but the last to {@code sink}.
    */
-  public void addEdges(long[] sources, int count, int newNumberCount) {
-    addNumbers(newNumberCount, TARGET | (long) emptyCount << PARTITION_BITS | partition);
-    for (int index = 0; index < count; index++) {
-      usesByNumber.setValue((int) sources[index], SOURCE | partition);
+  public void extractVotes(RecordBatch sorted, BatchSink sink) throws IOException {
+    convertUsesToVotes(sorted);
+    if (lastVote < 0) {
+      lastId = sorted.keys[0];
+      lastVote = NO_VOTE;
     }
-  }
-
-  /** Declares the new numbers below {@code newNumberCount} to have no edge. */
-  public void addVertices(int newNumberCount) {
-    addNumbers(newNumberCount, NO_EDGE);
-  }
-
-  /** Scans records (id, encoded vote) for sorted records (id, number), and starts a new chunk. */
-  public void scanVotes(RecordBuffer ids, BatchSink sink) throws IOException {
-    RecordBatch sorted = new RecordBatch();
-    RecordBatch distinct = new RecordBatch();
-    long id = ids.getKey(0);
-    long vote = NO_VOTE;
-    for (int first = 0; first < ids.getCount(); first += RecordBatch.CAPACITY) {
-      sorted.count = Math.min(RecordBatch.CAPACITY, ids.getCount() - first);
-      ids.getRecords(first, sorted);
-      usesByNumber.gatherValues(sorted.values, sorted.count);
-      convertUsesToVotes(sorted);
-      for (int index = 0; index < sorted.count; index++) {
-        if (sorted.keys[index] != id) {
-          distinct.addRecord(id, encodeVote(vote), RecordSink.UNIT_WEIGHT, sink);
-          id = sorted.keys[index];
-          vote = NO_VOTE;
-        }
-        vote = Math.min(vote, sorted.values[index]);
-      }
-    }
-    distinct.addRecord(id, encodeVote(vote), RecordSink.UNIT_WEIGHT, sink);
+    combineVotes(sorted.keys, sorted.count);
     distinct.flushRecords(sink);
-    numberCount = 0;
   }
 
-  @Override
-  public void close() {
-    usesByNumber.close();
+  /** Passes the last id's record to {@code sink}. */
+  public void finishChunk(BatchSink sink) throws IOException {
+    distinct.addRecord(lastId, encodeVote(lastVote), RecordSink.UNIT_WEIGHT, sink);
+    distinct.flushRecords(sink);
+    lastVote = -1;
   }
 
   /** A chunk has few partitions, so they take few bits of a run if they come first. */
@@ -126,22 +112,37 @@ public final class PartitionVotes implements AutoCloseable {
     return (vote & PARTITION_MASK) << PRIORITY_BITS | vote >>> PARTITION_BITS;
   }
 
-  private static void convertUsesToVotes(RecordBatch batch) {
+  private void convertUsesToVotes(RecordBatch batch) {
     for (int index = 0; index < batch.count; index++) {
       long use = batch.values[index];
-      long partition = use & PARTITION_MASK;
+      int partition = (int) (use >>> Integer.SIZE) & PARTITION_MASK;
       long hash = SplitMix.mixBits(VertexKeys.hashId(batch.keys[index]) + partition);
       long priority = 1 + ((hash >>> Integer.SIZE) * (MAX_PRIORITY - 1) >>> Integer.SIZE);
-      long choiceCount = (use >>> PARTITION_BITS & PARTITION_MASK) + 1;
-      long distance = Integer.toUnsignedLong((int) hash) * choiceCount >>> Integer.SIZE;
-      long vote = priority * (use / TARGET) << PARTITION_BITS | (partition - distance);
-      batch.values[index] = use == NO_EDGE ? NO_VOTE : vote;
+      long distance =
+          Integer.toUnsignedLong((int) hash) * (emptyCounts[partition] + 1) >>> Integer.SIZE;
+      long targetMask = (use - IS_SOURCE) >> 63;
+      long vote = (priority & targetMask) << PARTITION_BITS | (partition - (distance & targetMask));
+      votes[index] = use < HAS_EDGE ? NO_VOTE : vote;
+      batch.values[index] = (int) use;
     }
   }
 
-  private void addNumbers(int newNumberCount, long use) {
-    usesByNumber.reserveLength(newNumberCount);
-    usesByNumber.fillValues(numberCount, newNumberCount - numberCount, use);
-    numberCount = newNumberCount;
+  /** Has no branch, because repeated ids are unpredictable. */
+  private void combineVotes(long[] ids, int count) {
+    long id = lastId;
+    long vote = lastVote;
+    int distinctCount = 0;
+    for (int index = 0; index < count; index++) {
+      distinct.setRecord(distinctCount, id, encodeVote(vote), RecordSink.UNIT_WEIGHT);
+      long difference = ids[index] ^ id;
+      long newMask = (difference | -difference) >> 63;
+      distinctCount -= (int) newMask;
+      id = ids[index];
+      long change = votes[index] - vote;
+      vote += change & (newMask | change >> 63);
+    }
+    distinct.count = distinctCount;
+    lastId = id;
+    lastVote = vote;
   }
 }

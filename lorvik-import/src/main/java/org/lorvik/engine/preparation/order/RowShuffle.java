@@ -1,21 +1,21 @@
 package org.lorvik.engine.preparation.order;
 
-import org.lorvik.engine.preparation.sort.WordSort;
-import org.lorvik.engine.graph.BitPacking;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.lorvik.engine.graph.BitPacking;
 import org.lorvik.engine.preparation.sort.RecordBatch;
 import org.lorvik.engine.preparation.sort.RecordSorter;
 import org.lorvik.engine.preparation.sort.RowBatch;
 import org.lorvik.engine.preparation.sort.RowSink;
 import org.lorvik.engine.preparation.sort.RunWriter;
 import org.lorvik.engine.preparation.sort.SortContext;
+import org.lorvik.engine.preparation.sort.WordSort;
 import org.lorvik.engine.proto.SortedRun;
 
 /**
- * Sorts rows of edges by partition, and writes them as runs. A row is one row of a frame: its key is
- * the partition, and its values are the source and then the targets.
+ * Sorts rows of edges by partition, and writes them as runs. A row is one row of a frame: its key
+ * is the partition, and its values are the source and then the targets.
  *
  * <p>A partition's rows are ordered by a <i>group</i>. Rows of one group share many targets, which
  * a frame stores only once.
@@ -25,6 +25,7 @@ final class RowShuffle implements AutoCloseable {
 
   /** In memory, the count of a row's values precedes them. */
   private static final int HEADER_LENGTH = 2;
+
   private static final int PREFETCHED_ROW_COUNT = 64;
   private static final int WORDS_PER_CACHE_LINE = 8;
   private static final int MAX_WORD_COUNT = 1 << 27;
@@ -105,7 +106,8 @@ final class RowShuffle implements AutoCloseable {
     rows.close();
   }
 
-  private void addRow(long key, long source, RowBatch edges, int first, int count) throws IOException {
+  private void addRow(long key, long source, RowBatch edges, int first, int count)
+      throws IOException {
     if (wordCount + HEADER_LENGTH + count > maxWordCount) {
       writeRun();
     }
@@ -132,7 +134,8 @@ final class RowShuffle implements AutoCloseable {
       return;
     }
     try (WordSort sort = new WordSort(context.getBufferManager())) {
-      sort.sortWords(rows.getBuffer(), rowCount, Integer.SIZE, Integer.SIZE + keyBits, (_, _) -> {});
+      sort.sortWords(
+          rows.getBuffer(), rowCount, Integer.SIZE, Integer.SIZE + keyBits, (_, _) -> {});
     }
     try (RunWriter writer = new RunWriter(context, (long) maxWordCount * Long.BYTES)) {
       frame.setWeighted(isWeighted);

@@ -9,6 +9,9 @@ import org.lorvik.engine.memory.NativeMemory;
 /** Holds any records, as two or three words each. */
 public final class RecordBuffer extends SortBuffer implements RecordSink {
 
+  /** Each copy of a larger buffer touches many fresh pages, while unused capacity touches none. */
+  private static final int FAST_GROWTH_CAPACITY = 1 << 16;
+
   private final BufferManager manager;
   private final int fieldCount;
 
@@ -36,6 +39,10 @@ public final class RecordBuffer extends SortBuffer implements RecordSink {
 
   public long getValue(int index) {
     return NativeMemory.getLong(address + getBytes(index), 1);
+  }
+
+  public void setValue(int index, long value) {
+    NativeMemory.setLong(address + getBytes(index), 1, value);
   }
 
   long getWeightBits(int index) {
@@ -117,7 +124,8 @@ public final class RecordBuffer extends SortBuffer implements RecordSink {
       throw new IllegalStateException("the buffer is full at " + count + " records");
     }
     freeScratch();
-    int newCapacity = Math.clamp(capacity * 4L, MIN_CAPACITY, maxCount);
+    int newCapacity =
+        Math.clamp(capacity * (capacity < FAST_GROWTH_CAPACITY ? 4L : 16L), MIN_CAPACITY, maxCount);
     records = SortBuffer.growBuffer(records, getBytes(count), getBytes(newCapacity));
     address = records.getAddress();
     capacity = newCapacity;

@@ -189,7 +189,7 @@ final class RowSorter implements RunSorter {
           NativeMemory.getByte(address, offset)
               | NativeMemory.getByte(address, Math.min(offset + CACHE_LINE_BYTES, lastOffset))
               | NativeMemory.getByte(address, Math.min(offset + 2 * CACHE_LINE_BYTES, lastOffset))
- | NativeMemory.getByte(address, lastOffset);
+              | NativeMemory.getByte(address, lastOffset);
     }
     prefetchedBits = bits;
   }

@@ -15,7 +15,9 @@ public interface RunSorter extends BatchSink, AutoCloseable {
   static RunSorter create(SortContext task, int memoryShare, RecordBatch firstBatch) {
     return GroupedRecords.isSuitable(firstBatch)
         ? new RowSorter(
-            task, Math.min(task.getMemoryBytes(memoryShare), RecordSorter.getUsefulBytes(task)), firstBatch)
+            task,
+            Math.min(task.getMemoryBytes(memoryShare), RecordSorter.getUsefulBytes(task)),
+            firstBatch)
         : RecordSorter.createForShuffle(task, memoryShare);
   }
 

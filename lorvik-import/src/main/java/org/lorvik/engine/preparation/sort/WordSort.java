@@ -32,7 +32,12 @@ public final class WordSort implements AutoCloseable {
   /** Copies {@code count} off-heap words from index {@code first} to {@code target[start]}. */
   public static void loadWords(long address, long first, long[] target, int start, int count) {
     MemorySegment.copy(
-        getSegment(address, first, count), ValueLayout.JAVA_LONG_UNALIGNED, 0, target, start, count);
+        getSegment(address, first, count),
+        ValueLayout.JAVA_LONG_UNALIGNED,
+        0,
+        target,
+        start,
+        count);
   }
 
   /** Copies {@code count} words from {@code source[start]} to the off-heap index {@code first}. */
