@@ -1,5 +1,6 @@
 package org.lorvik.engine.preparation.order;
 
+import org.lorvik.engine.preparation.sort.BufferGrowth;
 import java.util.Objects;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -43,11 +44,10 @@ final class LongArray implements AutoCloseable {
   void reserveLength(int minLength, int maxLength) {
     if (minLength > length) {
       int newLength =
-          Math.clamp(
-              (maxLength == Integer.MAX_VALUE ? 2L : 16L) * length,
-              minLength,
-              Math.max(minLength, maxLength));
-      NativeBuffer newBuffer = buffer.getManager().allocateBuffer((long) newLength * Long.BYTES);
+          maxLength == Integer.MAX_VALUE
+              ? Math.clamp(2L * length, minLength, maxLength)
+              : (int) BufferGrowth.chooseCapacity(minLength, maxLength);
+NativeBuffer newBuffer = buffer.getManager().allocateBuffer((long) newLength * Long.BYTES);
       NativeMemory.copyBytes(address, newBuffer.getAddress(), (long) length * Long.BYTES);
       buffer.close();
       buffer = newBuffer;

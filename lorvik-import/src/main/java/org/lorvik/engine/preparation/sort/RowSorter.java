@@ -72,9 +72,8 @@ final class RowSorter implements RunSorter {
     }
     long requiredBytes = (long) usedBytes + MAX_BATCH_BYTES;
     if (requiredBytes > rows.getSize()) {
-      long size =
-          requiredBytes < maxRowBytes / 8 ? 4 * requiredBytes : maxRowBytes + MAX_BATCH_BYTES;
-      rows = SortBuffer.growBuffer(rows, usedBytes, size);
+      long size = BufferGrowth.chooseCapacity(requiredBytes, maxRowBytes + MAX_BATCH_BYTES);
+rows = SortBuffer.growBuffer(rows, usedBytes, size);
     }
     boolean isWeighted = batch.isWeighted();
     for (int start = 0, end; start < batch.count; start = end) {
