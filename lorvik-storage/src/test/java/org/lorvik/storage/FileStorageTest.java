@@ -11,7 +11,9 @@ import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeAll;
@@ -54,6 +56,25 @@ class FileStorageTest extends StorageContract {
       MemorySegment destination = arena.allocate(size);
       storage.readFully("file:" + root + "/sparse", 1, destination);
       assertThat(destination.get(ValueLayout.JAVA_BYTE, size - 1)).isEqualTo((byte) 42);
+    }
+  }
+
+  @Test
+  void writesAroundTheBufferSizesRoundTrip() throws IOException {
+    Random random = new Random(1);
+    for (int trial = 0; trial < 40; trial++) {
+      byte[] content = new byte[3 << 20];
+      random.nextBytes(content);
+      int size = 0;
+      try (StorageOutput output = storage.createFile(file, Durability.TEMPORARY)) {
+        for (int count = random.nextInt(6); count > 0; count--) {
+          int length = (1 << random.nextInt(14, 20)) + random.nextInt(-1, 2);
+          output.write(content, size, length);
+          size += length;
+        }
+        output.commit();
+      }
+      assertThat(storage.readFile(file)).isEqualTo(Arrays.copyOf(content, size));
     }
   }
 

@@ -10,9 +10,13 @@ import java.util.Map;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.formats.EdgeSink;
 import org.lorvik.formats.input.InputSplit;
+import org.lorvik.formats.input.InvalidInputException;
 import org.lorvik.formats.input.TextFiles;
+import org.lorvik.formats.input.ids.IntegerIds;
 import org.lorvik.formats.input.ids.StringEdgeSink;
 import org.lorvik.formats.input.ids.StringId;
 import org.lorvik.formats.input.reader.GraphInput;
@@ -86,6 +90,38 @@ class PlainLineTest {
         .isEqualTo(expected);
   }
 
+  /** A row's first line takes the general parser, and its later lines the one for long ids. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "999999999999999",
+        "1000000000000000",
+        "-1000000000000000",
+        "0123456789012345678",
+        "9223372036854775807",
+        "9223372036854775808",
+        "-9223372036854775808",
+        "-9223372036854775809",
+        "18446744073709549999",
+        "18446744073709551615",
+        "18446744073709551616",
+        "99999999999999999999",
+        "184467440737095516150",
+        "1234567890123456789012345",
+        "1234567890123456x",
+        "-",
+        "--1234567890123456"
+      })
+  void longTargetIsReadAlikeInEveryLineOfARow(String target) throws IOException {
+    String source = "7654321098765432109 ";
+    for (boolean isUnsigned : List.of(false, true)) {
+      String previousLines = "1 2\n".repeat(30_000) + source + "5\n";
+      assertThat(readLastTarget(previousLines + source + target, isUnsigned))
+          .isEqualTo(
+              readLastTarget(previousLines + "8" + source.substring(1) + target, isUnsigned));
+    }
+  }
+
   @Property(tries = 40, seed = "2")
   void weightsEqualThoseOfTheJdk(@ForAll Random random, @ForAll boolean hasStringIds)
       throws IOException {
@@ -102,6 +138,28 @@ class PlainLineTest {
 
     assertThat(TextFiles.readFiles(text.toString(), "", 1 + random.nextInt(9999)).edges)
         .isEqualTo(expected);
+  }
+
+  /** Returns the last line's target, or the class of the exception that refuses it. */
+  private static String readLastTarget(String text, boolean isUnsigned) throws IOException {
+    InMemoryStorage storage = new InMemoryStorage();
+    LineCollector actual = new LineCollector(new ArrayList<>());
+    try {
+      storage.writeFile("mem:/edges", text.getBytes(UTF_8));
+      InputSplit split =
+          GraphInput.planSplits(
+                  storage, "mem:/edges", false, Map.of("header", "false"), Long.MAX_VALUE)
+              .getFirst();
+      String format =
+          isUnsigned ? IntegerIds.selectUnsignedIds(split.format(), "unsigned") : split.format();
+      GraphInput.readSplit(
+          storage,
+          new InputSplit(split.location(), 0, split.length(), format, split.filter()),
+          (EdgeSink) actual);
+      return actual.lines().getLast().split(" ")[1];
+    } catch (InvalidInputException exception) {
+      return exception.getClass().getName();
+    }
   }
 
   private static String createDigits(Random random) {

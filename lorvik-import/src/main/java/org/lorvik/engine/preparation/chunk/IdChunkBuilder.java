@@ -221,9 +221,9 @@ final class IdChunkBuilder implements RowSink, AutoCloseable {
   private int lookUpIds(long[] column, int count, int firstNumber) {
     long[] table = slots;
     long[] newKeys = newIds.keys;
-    long numberMask = table.length - 1;
-    long minNumber = minCachedNumber - numberBase;
+    long numberMask = table.length - 1L;
     long base = numberBase;
+    long minNumber = minCachedNumber - base;
     int newCount = 0;
     for (int index = 0; index < count; index++) {
       long id = column[index];

@@ -1,10 +1,10 @@
 package org.lorvik.engine.preparation.order;
 
-import org.lorvik.engine.preparation.sort.BufferGrowth;
 import java.util.Objects;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.sort.BufferGrowth;
 
 /** An off-heap array of int64. */
 final class LongArray implements AutoCloseable {
@@ -47,7 +47,7 @@ final class LongArray implements AutoCloseable {
           maxLength == Integer.MAX_VALUE
               ? Math.clamp(2L * length, minLength, maxLength)
               : (int) BufferGrowth.chooseCapacity(minLength, maxLength);
-NativeBuffer newBuffer = buffer.getManager().allocateBuffer((long) newLength * Long.BYTES);
+      NativeBuffer newBuffer = buffer.getManager().allocateBuffer((long) newLength * Long.BYTES);
       NativeMemory.copyBytes(address, newBuffer.getAddress(), (long) length * Long.BYTES);
       buffer.close();
       buffer = newBuffer;

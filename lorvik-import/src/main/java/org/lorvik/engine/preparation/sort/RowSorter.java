@@ -46,8 +46,8 @@ final class RowSorter implements RunSorter {
   /** Keeps the compiler from removing the loads that prefetch the rows. */
   long prefetchedBits;
 
-  RowSorter(SortContext task, long memoryBytes, RecordBatch firstBatch) {
-    encodesRows = hasNearValues(task, firstBatch);
+  RowSorter(SortContext task, long memoryBytes, boolean encodesRows) {
+    this.encodesRows = encodesRows;
     this.task = task;
     this.memoryBytes = memoryBytes;
     // The old and the new buffer exist together while the rows grow.
@@ -57,7 +57,8 @@ final class RowSorter implements RunSorter {
     rows = task.getBufferManager().allocateBuffer(0);
   }
 
-  private static boolean hasNearValues(SortContext task, RecordBatch batch) {
+  /** Returns whether encoding pays for records that start with {@code batch}. */
+  static boolean hasNearValues(SortContext task, RecordBatch batch) {
     try (SectionBuilder scratch = new SectionBuilder(task.getBufferManager())) {
       RowBatch rows = new RowBatch(PackedColumn.MAX_VALUE_COUNT);
       rows.setRecords(batch, 0, Math.min(batch.count, PackedColumn.MAX_VALUE_COUNT), false);
@@ -73,7 +74,7 @@ final class RowSorter implements RunSorter {
     long requiredBytes = (long) usedBytes + MAX_BATCH_BYTES;
     if (requiredBytes > rows.getSize()) {
       long size = BufferGrowth.chooseCapacity(requiredBytes, maxRowBytes + MAX_BATCH_BYTES);
-rows = SortBuffer.growBuffer(rows, usedBytes, size);
+      rows = SortBuffer.growBuffer(rows, usedBytes, size);
     }
     boolean isWeighted = batch.isWeighted();
     for (int start = 0, end; start < batch.count; start = end) {

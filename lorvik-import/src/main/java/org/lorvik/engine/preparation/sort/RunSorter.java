@@ -17,7 +17,7 @@ public interface RunSorter extends BatchSink, AutoCloseable {
         ? new RowSorter(
             task,
             Math.min(task.getMemoryBytes(memoryShare), RecordSorter.getUsefulBytes(task)),
-            firstBatch)
+            RowSorter.hasNearValues(task, firstBatch))
         : RecordSorter.createForShuffle(task, memoryShare);
   }
 

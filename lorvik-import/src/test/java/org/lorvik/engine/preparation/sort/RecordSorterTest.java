@@ -62,8 +62,8 @@ class RecordSorterTest {
     public void checkCancellation() {}
   }
 
-  @Property(tries = 400, seed = "2")
-  void runsKeepGroupedAndPredictableRecords(@ForAll long seed, @ForAll boolean encodesRows)
+  @Property(tries = 600, seed = "2")
+  void runsKeepGroupedAndPredictableRecords(@ForAll long seed, @ForAll boolean sortsRows)
       throws IOException {
     Random random = new Random(seed);
     int[] shifts = random.ints(3, 0, 64).toArray();
@@ -85,8 +85,8 @@ class RecordSorterTest {
     List<Edge> actual = new ArrayList<>();
 
     try (RunSorter sorter =
-        encodesRows
-            ? new RowSorter(context, context.getMemoryBytes(16))
+        sortsRows
+            ? new RowSorter(context, context.getMemoryBytes(16), random.nextBoolean())
             : RecordSorter.createForShuffle(context, 16)) {
       RecordBatch batch = new RecordBatch();
       for (Edge edge : expected) {
