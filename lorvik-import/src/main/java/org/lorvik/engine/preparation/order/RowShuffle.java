@@ -138,6 +138,7 @@ final class RowShuffle implements AutoCloseable {
           rows.getBuffer(), rowCount, Integer.SIZE, Integer.SIZE + keyBits, (_, _) -> {});
     }
     try (RunWriter writer = new RunWriter(context, (long) maxWordCount * Long.BYTES)) {
+      writer.expectRepetitions();
       frame.setWeighted(isWeighted);
       for (int first = 0; first < rowCount; first += PREFETCHED_ROW_COUNT) {
         int end = Math.min(rowCount, first + PREFETCHED_ROW_COUNT);

@@ -20,6 +20,7 @@ final class ColumnEncoder {
   private final RowDeltas deltas = new RowDeltas();
   private final RepeatedValues repetitions = new RepeatedValues();
   private final boolean predictsValues;
+  private int repetitionSkipCount = SKIPPED_FRAME_COUNT;
   private int remainingSkipCount;
   private int remainingRowSkipCount;
   private int remainingRepetitionSkipCount;
@@ -30,6 +31,11 @@ final class ColumnEncoder {
    */
   ColumnEncoder(boolean predictsValues) {
     this.predictsValues = predictsValues;
+  }
+
+  /** Tries {@link RepeatedValues} in every frame, if the bytes cross a network. */
+  void expectRepetitions() {
+    repetitionSkipCount = predictsValues ? 0 : SKIPPED_FRAME_COUNT;
   }
 
   /** Appends the keys, once per row. */
@@ -80,7 +86,7 @@ final class ColumnEncoder {
         remainingRepetitionSkipCount = 0;
         return;
       }
-      remainingRepetitionSkipCount = SKIPPED_FRAME_COUNT;
+      remainingRepetitionSkipCount = repetitionSkipCount;
     }
     if (isWide && (!predictsValues || remainingSkipCount > 0)) {
       remainingSkipCount--;

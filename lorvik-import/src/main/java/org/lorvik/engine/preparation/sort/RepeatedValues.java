@@ -9,7 +9,7 @@ import org.lorvik.engine.memory.NativeMemory;
  * occurrences follow as int64, and then the index of an earlier occurrence for each repetition.
  */
 final class RepeatedValues {
-  private static final int TABLE_BITS = 10;
+  private static final int TABLE_BITS = 12;
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   /** By hash, the last index of a value. It may be that of an earlier frame. */

@@ -103,6 +103,11 @@ public final class RunWriter implements BatchSink, RowSink, AutoCloseable {
     return pages;
   }
 
+  /** Declares that a frame without repeated values says little about the next one. */
+  public void expectRepetitions() {
+    encoders[1].expectRepetitions();
+  }
+
   public SortedRun commitRun() throws IOException {
     finishBlock();
     long indexBytes = run.getBlockCount() * INDEX_ENTRY_BYTES;
