@@ -15,6 +15,7 @@ import org.lorvik.engine.proto.SortedRun;
  */
 final class RowSorter implements RunSorter {
   private static final int PREFETCH_COUNT = 32;
+  private static final long MIN_MEAN_ROW_LENGTH = 4;
   private static final int CACHE_LINE_BYTES = 64;
   private static final int MAX_BATCH_BYTES =
       RowDeltas.getMaxRowBytes(RecordBatch.CAPACITY) + RecordBatch.CAPACITY * Long.BYTES;
@@ -42,6 +43,7 @@ final class RowSorter implements RunSorter {
   private final List<SortedRun> runs = new ArrayList<>();
   private NativeBuffer rows;
   private int usedBytes;
+  private long recordCount;
 
   /** Keeps the compiler from removing the loads that prefetch the rows. */
   long prefetchedBits;
@@ -86,6 +88,12 @@ final class RowSorter implements RunSorter {
     }
   }
 
+  /** Returns whether short rows have taken half of the entries. */
+  boolean hasShortRows() {
+    return entries.getCount() >= entries.getMaxCount() / 2
+        && recordCount < MIN_MEAN_ROW_LENGTH * entries.getCount();
+  }
+
   @Override
   public List<SortedRun> finishRuns() throws IOException {
     writeRun();
@@ -115,6 +123,7 @@ final class RowSorter implements RunSorter {
             | count,
         RecordSink.UNIT_WEIGHT);
     usedBytes += size;
+    recordCount += count;
     if (isWeighted) {
       WordSort.storeWords(batch.weights, start, address + size, 0, count);
       usedBytes += count * Long.BYTES;
@@ -136,6 +145,7 @@ final class RowSorter implements RunSorter {
     }
     entries.clearRecords();
     usedBytes = 0;
+    recordCount = 0;
   }
 
   private void writeRecords(int firstEntry, int endEntry, RunWriter writer) throws IOException {

@@ -13,12 +13,7 @@ public interface RunSorter extends BatchSink, AutoCloseable {
    * {@code memoryShare} sixteenths of the task's memory.
    */
   static RunSorter create(SortContext task, int memoryShare, RecordBatch firstBatch) {
-    return GroupedRecords.isSuitable(firstBatch)
-        ? new RowSorter(
-            task,
-            Math.min(task.getMemoryBytes(memoryShare), RecordSorter.getUsefulBytes(task)),
-            RowSorter.hasNearValues(task, firstBatch))
-        : RecordSorter.createForShuffle(task, memoryShare);
+    return new AdaptiveRunSorter(task, memoryShare, firstBatch);
   }
 
   /** Writes the buffered records and returns every run. */

@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.lorvik.engine.memory.BufferManager;
@@ -103,6 +104,37 @@ class RecordSorterTest {
     assertThat(actual)
         .isEqualTo(
             expected.stream().filter(edge -> edge.source() >= 0).sorted(Edge.ORDER).toList());
+  }
+
+  @Example
+  void singleRecordsAfterALongRowFillLargeRuns() throws IOException {
+    SortContext context = new LocalContext(new InMemoryStorage(), 1 << 20, 1);
+    Random random = new Random(1);
+    RecordBatch batch = new RecordBatch();
+    List<Edge> expected = new ArrayList<>();
+    for (int index = 0; index < 100_000; index++) {
+      long key = index < RecordBatch.CAPACITY ? 0 : random.nextInt(1 << 20);
+      expected.add(new Edge(key, random.nextInt(1 << 20), RecordSink.UNIT_WEIGHT));
+    }
+    List<Edge> actual = new ArrayList<>();
+    // The first batch has only the key 0.
+    batch.count = RecordBatch.CAPACITY;
+
+    try (RunSorter sorter = RunSorter.create(context, 16, batch)) {
+      batch.count = 0;
+      for (Edge edge : expected) {
+        batch.addRecord(edge.source(), edge.target(), edge.weightBits(), sorter);
+      }
+      batch.flushRecords(sorter);
+      List<SortedRun> runs = sorter.finishRuns();
+      assertThat(runs).hasSizeLessThanOrEqualTo(3);
+      try (ShuffleReader reader = new ShuffleReader(context, runs)) {
+        reader.readRecords(0, (key, value, weight) -> actual.add(new Edge(key, value, weight)));
+      }
+    }
+
+    actual.sort(Edge.ORDER);
+    assertThat(actual).isEqualTo(expected.stream().sorted(Edge.ORDER).toList());
   }
 
   @Property(tries = 20, seed = "5")
