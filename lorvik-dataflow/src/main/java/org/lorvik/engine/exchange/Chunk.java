@@ -40,12 +40,16 @@ public record Chunk(
 
     /** A {@link SlotList} of the subscribed slots. */
     SLOTS,
+    /** The same, from a subscriber that accepts {@link #RESIDUALS}. */
+    PREDICTABLE_SLOTS,
     /** The {@link InboxRange}s that a subscriber has retained from earlier epochs. */
     RETAINED_RANGES,
     /** One int64 per subscribed slot, as a {@code DifferenceCodec} column. */
     VALUES,
     /** The same, less each slot's value in the previous superstep. */
     DIFFERENCES,
+    /** The factors of a linear predictor, and then the same differences less their predictions. */
+    RESIDUALS,
     /** The same differences where few are not 0, as a {@code ChangeCodec} list. */
     CHANGES,
     /** A packed list of the targets' indexes and the values. */
@@ -57,12 +61,16 @@ public record Chunk(
     KIND_DEFINED_1,
     KIND_DEFINED_2;
 
+    public boolean isSubscription() {
+      return this == SLOTS || this == PREDICTABLE_SLOTS;
+    }
+
     public boolean hasSlotValues() {
       return this == VALUES || hasDifferences();
     }
 
     public boolean hasDifferences() {
-      return this == DIFFERENCES || this == CHANGES;
+      return this == DIFFERENCES || this == RESIDUALS || this == CHANGES;
     }
 
     /** Returns the key of a log entry of this type. */
@@ -89,7 +97,7 @@ public record Chunk(
     int offset = Objects.checkFromIndexSize(getInt(address, 2), count, Integer.MAX_VALUE);
     long data = address + HEADER_BYTES;
     long dataBytes = payload.getSize() - HEADER_BYTES;
-    int maxSlot = type == Type.SLOTS ? checkSlots(data, dataBytes, count) : 0;
+    int maxSlot = type.isSubscription() ? checkSlots(data, dataBytes, count) : 0;
     payload.unpin();
     return new Chunk(type, channel, offset, count, data, dataBytes, payload, maxSlot);
   }

@@ -12,4 +12,9 @@ public interface PayloadSink {
   default boolean isAbandoned() {
     return false;
   }
+
+  /** Returns whether a sent byte costs more CPU time than its compression, as between hosts. */
+  default boolean prefersCompression() {
+    return false;
+  }
 }

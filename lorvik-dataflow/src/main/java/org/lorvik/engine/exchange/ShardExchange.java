@@ -74,6 +74,9 @@ public final class ShardExchange implements AutoCloseable {
 
   /** Tells each of {@code sources} which of its export slots this shard reads. */
   public void sendSubscriptions(List<ShardAssignment> sources, PayloadSink sink) {
+    if (sink.prefersCompression()) {
+      slotExchanges.forEach(SlotExchange::requestResiduals);
+    }
     TransferSender transfers = new TransferSender(context, shard, sink);
     for (ShardAssignment source : transfers.rotateTargets(sources)) {
       transfers.addTransfer(

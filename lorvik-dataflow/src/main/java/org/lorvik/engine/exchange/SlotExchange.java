@@ -15,6 +15,9 @@ public interface SlotExchange {
   /** Called after the last {@link #addPartition}. */
   void buildInbox(ParallelExecutor executor);
 
+  /** Makes later subscriptions accept residuals, if the channel and the memory allow it. */
+  void requestResiduals();
+
   /** Returns the chunks that tell {@code source} which of its slots to send. */
   List<Chunk.Builder> planSubscription(ShardAssignment source);
 

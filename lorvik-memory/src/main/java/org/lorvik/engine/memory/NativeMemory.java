@@ -3,6 +3,7 @@ package org.lorvik.engine.memory;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_FLOAT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
@@ -87,6 +88,20 @@ public final class NativeMemory {
       BoundsChecker.checkElement(address, index, Double.BYTES);
     }
     ALL.set(JAVA_DOUBLE_UNALIGNED, getOffset(address) + index * Double.BYTES, value);
+  }
+
+  public static float getFloat(long address, long index) {
+    if (BoundsChecker.IS_ENABLED) {
+      BoundsChecker.checkElement(address, index, Float.BYTES);
+    }
+    return ALL.get(JAVA_FLOAT_UNALIGNED, getOffset(address) + index * Float.BYTES);
+  }
+
+  public static void setFloat(long address, long index, float value) {
+    if (BoundsChecker.IS_ENABLED) {
+      BoundsChecker.checkElement(address, index, Float.BYTES);
+    }
+    ALL.set(JAVA_FLOAT_UNALIGNED, getOffset(address) + index * Float.BYTES, value);
   }
 
   public static int getInt(long address, long index) {

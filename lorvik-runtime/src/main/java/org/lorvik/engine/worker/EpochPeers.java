@@ -165,6 +165,11 @@ final class EpochPeers {
         || (timing == DeliveryTiming.DELIVERY_AUTO && (isOnOneHost || hasEvictedBuffers));
   }
 
+  /** A late delivery, the default between hosts, also selects their encoding on one host. */
+  boolean prefersCompression() {
+    return !isOnOneHost || timing == DeliveryTiming.DELIVERY_LATE;
+  }
+
   boolean allowsAttachedBatches() {
     return timing != DeliveryTiming.DELIVERY_LATE;
   }

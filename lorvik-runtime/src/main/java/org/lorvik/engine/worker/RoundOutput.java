@@ -60,6 +60,11 @@ final class RoundOutput implements PayloadSink, AutoCloseable {
     return peers.hasEpochEnded();
   }
 
+  @Override
+  public boolean prefersCompression() {
+    return peers.prefersCompression();
+  }
+
   /** Sends the batches, once {@code sourceShards} have passed all their chunks to this sink. */
   void sendBatches(List<ShardAssignment> sourceShards) {
     // Chunks may have been skipped, and a batch would tell a receiver that none is missing.

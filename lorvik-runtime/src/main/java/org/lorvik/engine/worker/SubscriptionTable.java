@@ -26,7 +26,7 @@ final class SubscriptionTable {
     Map<Integer, Map<Integer, List<Chunk>>> addedByExporter = new HashMap<>();
     for (BatchEntry chunk : chunks) {
       Chunk slots = Objects.requireNonNull(chunk.chunk());
-      if (slots.type() != Chunk.Type.SLOTS) {
+      if (!slots.type().isSubscription()) {
         throw new IllegalArgumentException("a subscription has a chunk of type " + slots.type());
       }
       if (getSubscriptions(chunk.targetShard()).containsKey(chunk.sourceShard())) {

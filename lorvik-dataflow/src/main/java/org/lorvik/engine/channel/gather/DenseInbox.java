@@ -15,6 +15,7 @@ import org.lorvik.engine.exchange.Chunk;
 import org.lorvik.engine.exchange.ExchangeContext;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.ParallelExecutor;
+import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.WorkingSet;
 import org.lorvik.engine.proto.ShardAssignment;
 
@@ -44,14 +45,18 @@ final class DenseInbox implements AutoCloseable {
   private final int[] firstWindowEntries;
   private final GhostList[] ghostLists;
   private final InboxMemory memory;
+  private final long ghostCount;
   private @Nullable GhostStore store;
   private @Nullable InboxSlots slots;
   private boolean hasValues;
+  // A subscription may be planned beside a superstep. It outlasts its epoch, so this stays true.
+  private volatile boolean acceptsResiduals;
 
   /** Creates an inbox for partitions with at most {@code ghostCount} ghosts in all. */
   DenseInbox(ExchangeContext context, GatherChannel channel, int partitionCount, long ghostCount) {
     this.context = context;
     this.channel = channel;
+    this.ghostCount = ghostCount;
     this.firstSlots = channel.getFirstSlots();
     long slotCount = firstSlots[firstSlots.length - 1];
     this.memory = InboxMemory.fromContext(context);
@@ -105,17 +110,33 @@ final class DenseInbox implements AutoCloseable {
   }
 
   /**
+   * Makes later subscriptions accept residuals, if the store can decode them. Their history cannot
+   * be dropped, so half of the memory must stay free with it and with the ghosts.
+   */
+  void requestResiduals() {
+    long requiredBytes =
+        (long) firstWindowEntries[getWindowCount()] * DifferenceHistory.BYTES_PER_SLOT
+            + ghostCount * BYTES_PER_GHOST;
+    BufferManager manager = context.bufferManager;
+    if (getStore().supportsResiduals()
+        && manager.getUsedBytes() + requiredBytes <= manager.getLimitBytes() / 2) {
+      acceptsResiduals = true;
+    }
+  }
+
+  /**
    * Returns the chunks that tell {@code source} which of its slots to send. None spans two blocks.
    */
   List<Chunk.Builder> planSubscription(ShardAssignment source) {
     List<Chunk.Builder> chunks = new ArrayList<>();
+    Chunk.Type type = acceptsResiduals ? Chunk.Type.PREDICTABLE_SLOTS : Chunk.Type.SLOTS;
     PartitionRange range = PartitionRange.of(source);
     int end = findEntry(firstSlots[range.end()]);
     for (int start = findEntry(firstSlots[range.first()]); start < end; ) {
       int offset = start;
       int count = Math.min(getBlockLength() - offset % getBlockLength(), end - offset);
       start += count;
-      chunks.add(() -> getSlots().createSubscription(channel.getIndex(), offset, count));
+      chunks.add(() -> getSlots().createSubscription(type, channel.getIndex(), offset, count));
     }
     return chunks;
   }
@@ -133,7 +154,13 @@ final class DenseInbox implements AutoCloseable {
               .formatted(
                   channel.getSpec().name(), valueCount, firstWindowEntries[getWindowCount()]));
     }
+    if (!acceptsResiduals
+        && chunks.stream().anyMatch(chunk -> chunk.type() == Chunk.Type.RESIDUALS)) {
+      throw new IllegalStateException(
+          "channel '" + channel.getSpec().name() + "' received residuals without requesting them");
+    }
     boolean hadValues = hasValues;
+    getStore().startSuperstep(/* recordsDifferences= */ acceptsResiduals && hadValues);
     hasValues = !chunks.isEmpty();
     Map<Integer, List<Chunk>> chunksByBlock =
         chunks.stream()

@@ -49,6 +49,7 @@ final class ExportVector implements AutoCloseable {
   private final int[] partitionOffsets;
   // By partition index. Null until its first export, and unless the channel keeps values.
   private final @Nullable NativeBuffer[] latestValues;
+  private final ExportPredictor predictor;
   private int encodedSuperstep = NO_SUPERSTEP;
 
   ExportVector(ExchangeContext context, GatherChannel channel, ShardAssignment shard) {
@@ -66,6 +67,7 @@ final class ExportVector implements AutoCloseable {
           Math.toIntExact(firstSlots[firstPartition + index] - firstSlots[firstPartition]);
     }
     this.latestValues = new NativeBuffer[shard.getPartitionCount()];
+    this.predictor = new ExportPredictor(context.bufferManager, partitionOffsets);
   }
 
   /** Makes the next superstep hold whole values. */
@@ -104,10 +106,11 @@ final class ExportVector implements AutoCloseable {
                 context,
                 subscribers,
                 codec,
-                type,
+                _ -> type,
                 transfers,
                 getFirstSlot(start),
-                getFirstSlot(end));
+                getFirstSlot(end),
+                codec::createEncoder);
           }
 
           @Override
@@ -117,6 +120,7 @@ final class ExportVector implements AutoCloseable {
               long key = type.getEntryKey(index, channel.getIndex());
               long column = segment.readEntry(key, context.scratches[threadIndex]);
               sender.appendPartition(
+                  type,
                   getFirstSlot(index),
                   getSlotCount(index),
                   codec.decodeEntry(threadIndex, type, column, getSlotCount(index)));
@@ -127,6 +131,7 @@ final class ExportVector implements AutoCloseable {
 
   @Override
   public void close() {
+    predictor.close();
     for (NativeBuffer values : latestValues) {
       if (values != null) {
         values.close();
@@ -197,6 +202,7 @@ final class ExportVector implements AutoCloseable {
     private final ExportRequest request;
     private final List<Subscriber> subscribers;
     private final TransferSender transfers;
+    private final ExportPredictor.@Nullable Pass prediction;
     private final Chunk.Type sentType;
     private final Chunk.Type loggedType;
 
@@ -207,6 +213,10 @@ final class ExportVector implements AutoCloseable {
       boolean hasPrevious = keepsValues && request.superstep() - 1 == encodedSuperstep;
       this.sentType = hasPrevious && !request.sendsKeyframe() ? differenceType : Chunk.Type.VALUES;
       this.loggedType = request.logsKeyframe() ? Chunk.Type.VALUES : sentType;
+      this.prediction =
+          sentType == Chunk.Type.DIFFERENCES
+              ? predictor.startPass(request.superstep(), subscribers)
+              : null;
     }
 
     @Override
@@ -232,13 +242,26 @@ final class ExportVector implements AutoCloseable {
 
     @Override
     public void finishExport() {
+      if (prediction != null) {
+        prediction.finishPass();
+      } else if (request.superstep() != encodedSuperstep) {
+        // Logging the last superstep again leaves the history valid.
+        predictor.clearHistory();
+      }
       encodedSuperstep = request.superstep();
     }
 
     @Override
     public RangeSender openRange(int start, int end) {
       return new RangeSender(
-          context, subscribers, codec, sentType, transfers, getFirstSlot(start), getFirstSlot(end));
+          context,
+          subscribers,
+          codec,
+          this::getType,
+          transfers,
+          getFirstSlot(start),
+          getFirstSlot(end),
+          this::createEncoder);
     }
 
     @Override
@@ -251,20 +274,35 @@ final class ExportVector implements AutoCloseable {
         request.partitions()[index].pinState();
         long history = pinLatestValues(index);
         Consumer<NativeBuffer> log = openLog(index);
-        sender.appendPartition(
-            getFirstSlot(index),
-            count,
+        long column =
             codec.encodeOutbox(
                 threadIndex,
                 getOutbox(index),
                 count,
                 sentType,
                 history,
-                loggedType == sentType ? log : null));
+                loggedType == sentType ? log : null);
+        sender.appendPartition(sentType, getFirstSlot(index), count, column);
+        if (prediction != null) {
+          prediction.convertColumn(index, column);
+          sender.appendPartition(Chunk.Type.RESIDUALS, getFirstSlot(index), count, column);
+        }
         if (log != null && loggedType != sentType) {
           codec.logHistory(threadIndex, count, history, log);
         }
       }
+    }
+
+    private Chunk.Type getType(Subscriber subscriber) {
+      return prediction != null && prediction.sendsResiduals(subscriber)
+          ? Chunk.Type.RESIDUALS
+          : sentType;
+    }
+
+    private PayloadEncoder createEncoder(Chunk.Type type) {
+      return prediction != null && type == Chunk.Type.RESIDUALS
+          ? prediction.createEncoder(codec.createEncoder(Chunk.Type.DIFFERENCES))
+          : codec.createEncoder(type);
     }
 
     /** A smaller copy of the entry waits for the disk, and the next partition reuses its buffer. */

@@ -127,7 +127,8 @@ public class GatherChannel extends ShardChannel {
    */
   protected GhostStore createGhostStore(
       GhostList[] lists, int entryCount, InboxMemory memory, ParallelExecutor executor) {
-    return new StagedGhostStore(getSpec(), new GhostStage(lists, entryCount, memory, executor));
+    return new StagedGhostStore(
+        getSpec(), new GhostStage(lists, entryCount, memory, executor), memory.manager());
   }
 
   final GatherOutbox getOutbox(Partition partition) {

@@ -62,6 +62,11 @@ public class GatherExchange extends DirectExchange implements SlotExchange {
   }
 
   @Override
+  public final void requestResiduals() {
+    inbox.requestResiduals();
+  }
+
+  @Override
   public final List<Chunk.Builder> planSubscription(ShardAssignment source) {
     return inbox.planSubscription(source);
   }

@@ -9,6 +9,18 @@ public interface GhostStore extends AutoCloseable {
 
   GhostRuns getRuns();
 
+  /** Returns whether the store can keep a {@link DifferenceHistory}. */
+  default boolean supportsResiduals() {
+    return false;
+  }
+
+  /**
+   * Called before a superstep's first band.
+   *
+   * @param recordsDifferences whether to extend the {@link DifferenceHistory}, or else to clear it
+   */
+  default void startSuperstep(boolean recordsDifferences) {}
+
   /**
    * Pins the values of {@code band} for any thread, until {@link #unpinBand}.
    *

@@ -71,14 +71,13 @@ final class InboxSlots implements AutoCloseable {
    * Returns a payload that subscribes to {@code count} entries of one block, from {@code offset}
    * on.
    */
-  NativeBuffer createSubscription(int channel, int offset, int count) {
+  NativeBuffer createSubscription(Chunk.Type type, int channel, int offset, int count) {
     NativeBuffer buffer = pinBlock(offset / blockLength);
     try {
       SlotList slots = new SlotList(buffer.getAddress());
       int start = offset % blockLength;
       long size = slots.getRangeSize(start, start + count);
-      NativeBuffer payload =
-          Chunk.createPayload(manager, Chunk.Type.SLOTS, channel, offset, count, size);
+      NativeBuffer payload = Chunk.createPayload(manager, type, channel, offset, count, size);
       slots.copyRange(start, start + count, payload.getAddress() + Chunk.HEADER_BYTES);
       return payload;
     } finally {

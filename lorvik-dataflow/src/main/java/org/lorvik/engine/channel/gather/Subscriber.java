@@ -9,4 +9,8 @@ import org.lorvik.engine.proto.ShardAssignment;
  *
  * @param chunks its subscription, in slot order
  */
-record Subscriber(ShardAssignment shard, List<Chunk> chunks) {}
+record Subscriber(ShardAssignment shard, List<Chunk> chunks) {
+  boolean acceptsResiduals() {
+    return chunks.stream().allMatch(chunk -> chunk.type() == Chunk.Type.PREDICTABLE_SLOTS);
+  }
+}
