@@ -119,17 +119,50 @@ public final class DifferenceWriter {
     return nonZeroCount <= 2;
   }
 
-  /** Joins pairs of narrow values, which halves the steps. */
+  /** Each half of a block starts at a byte. Narrow values are joined, and stored without a loop. */
   private static long packFullBlock(long[] values, int start, int width, long target) {
-    if (2 * width > MAX_UNALIGNED_WIDTH) {
-      return packFields(values, start, BLOCK_LENGTH, width, target);
+    if (4 * width <= MAX_UNALIGNED_WIDTH) {
+      packQuads(values, start, width, target);
+      packQuads(values, start + BLOCK_LENGTH / 2, width, target + width);
+    } else if (2 * width <= MAX_UNALIGNED_WIDTH) {
+      packPairs(values, start, width, target);
+      packPairs(values, start + BLOCK_LENGTH / 2, width, target + width);
+    } else {
+      packFields(values, start, BLOCK_LENGTH, width, target);
     }
+    return target + 2L * width;
+  }
+
+  private static void packQuads(long[] values, int start, int width, long target) {
+    long first = joinPair(values, start, width) | joinPair(values, start + 2, width) << 2 * width;
+    long second =
+        joinPair(values, start + 4, width) | joinPair(values, start + 6, width) << 2 * width;
+    NativeMemory.setLongAtOffset(target, 0, first);
+    NativeMemory.setLongAtOffset(target, 4 * width >>> 3, alignField(first, second, 1, 4 * width));
+  }
+
+  private static void packPairs(long[] values, int start, int width, long target) {
+    long first = joinPair(values, start, width);
+    long second = joinPair(values, start + 2, width);
+    long third = joinPair(values, start + 4, width);
+    long fourth = joinPair(values, start + 6, width);
+    NativeMemory.setLongAtOffset(target, 0, first);
+    NativeMemory.setLongAtOffset(target, 2 * width >>> 3, alignField(first, second, 1, 2 * width));
+    NativeMemory.setLongAtOffset(target, 4 * width >>> 3, alignField(second, third, 2, 2 * width));
+    NativeMemory.setLongAtOffset(target, 6 * width >>> 3, alignField(third, fourth, 3, 2 * width));
+  }
+
+  private static long joinPair(long[] values, int index, int width) {
     long mask = -1L >>> -width;
-    for (int index = 0; index < BLOCK_LENGTH / 2; index++) {
-      values[start + index] =
-          (values[start + 2 * index] & mask) | values[start + 2 * index + 1] << width;
-    }
-    return packFields(values, start, BLOCK_LENGTH / 2, 2 * width, target);
+    return (values[index] & mask) | (values[index + 1] & mask) << width;
+  }
+
+  /**
+   * Returns the word at the first byte of field {@code index}, with the end of the previous one.
+   */
+  private static long alignField(long previous, long field, int index, int width) {
+    int bit = index * width & 7;
+    return field << bit | previous >>> (width - bit);
   }
 
   private static long packSparseBlock(long[] values, int start, int width, long target) {
