@@ -135,6 +135,10 @@ public final class SlicedRows {
     return stepCount;
   }
 
+  public int getMaxIndex() {
+    return maxIndex;
+  }
+
   /** Returns whether an index or a row number exceeds 16 bits. */
   public boolean isWide() {
     return Math.max(maxIndex, rowCount - 1) > Character.MAX_VALUE;

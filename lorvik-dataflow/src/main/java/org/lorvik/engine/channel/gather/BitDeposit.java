@@ -20,6 +20,9 @@ final class BitDeposit {
   /** The lowest bit of each of a word's four lanes. */
   static final long QUAD_UNITS = 0x0001_0001_0001_0001L;
 
+  /** The same for two lanes. */
+  static final long PAIR_UNITS = 0x0000_0001_0000_0001L;
+
   static final long LOW_HALF = 0xffff_ffffL;
   private static final long LOW_QUARTERS = 0x0000_ffff_0000_ffffL;
 
@@ -30,6 +33,11 @@ final class BitDeposit {
     long pairs = (fields & LOW_HALF) | fields >>> (2 * width) << Integer.SIZE;
     long quad = (pairs & LOW_QUARTERS) | (pairs >>> width & LOW_QUARTERS) << Character.SIZE;
     return quad & ((QUAD_UNITS << width) - QUAD_UNITS);
+  }
+
+  /** Moves the lowest two fields of {@code width} bits to the halves of a word, without a mask. */
+  static long spreadPair(long fields, int width) {
+    return (fields & LOW_HALF) | fields >>> width << Integer.SIZE;
   }
 
   /** Takes the lines of one processor in /proc/cpuinfo. */

@@ -17,7 +17,15 @@ interface GatherKernel {
     NARROW,
     WIDE,
     /** As {@link UnpackedSteps}. */
-    UNPACKED
+    UNPACKED_NARROW,
+    UNPACKED_WIDE;
+
+    static Form selectForm(SlicedRows rows, boolean isUnpacked) {
+      if (isUnpacked) {
+        return rows.isWide() ? UNPACKED_WIDE : UNPACKED_NARROW;
+      }
+      return rows.isWide() ? WIDE : NARROW;
+    }
   }
 
   /**
@@ -60,8 +68,10 @@ interface GatherKernel {
     }
     Reducer reducer = channel.getReducer();
     DoubleBinaryOperator edgeFunction = channel.getEdgeFunction(threadIndex);
-    long unpacked = edgeFunction == null ? cache.pinSteps(rows) : 0;
-    Form form = unpacked != 0 ? Form.UNPACKED : rows.isWide() ? Form.WIDE : Form.NARROW;
+    // Wide steps need several dense supersteps to repay their unpacking.
+    boolean usesCache = edgeFunction == null && (!rows.isWide() || channel.getSpec().alwaysDense());
+    long unpacked = usesCache ? cache.pinSteps(rows) : 0;
+    Form form = Form.selectForm(rows, unpacked != 0);
     long steps = unpacked != 0 ? unpacked : rows.getStepsAddress();
     GatherKernel kernel =
         getKernel(

@@ -4,6 +4,7 @@ import static java.lang.Double.doubleToRawLongBits;
 import static java.lang.Double.longBitsToDouble;
 import static java.lang.Integer.toUnsignedLong;
 import static org.lorvik.engine.channel.gather.BitDeposit.LOW_HALF;
+import static org.lorvik.engine.channel.gather.BitDeposit.PAIR_UNITS;
 import static org.lorvik.engine.channel.gather.BitDeposit.QUAD_UNITS;
 import static org.lorvik.engine.graph.SlicedRows.LANE_COUNT;
 import static org.lorvik.engine.memory.NativeMemory.getDouble;
@@ -27,13 +28,13 @@ final class SlicedGatherKernel implements GatherKernel {
   private static final Variant VARIANT =
       ClassSpecializer.getClassData(MethodHandles.lookup(), Variant.class);
   private static final Reducer REDUCER = VARIANT.reducer();
+  private static final boolean IS_UNPACKED =
+      VARIANT.form() == Form.UNPACKED_NARROW || VARIANT.form() == Form.UNPACKED_WIDE;
   private static final long ABSENT_BITS = REDUCER.getAbsentBits();
   private static final double ABSENT = longBitsToDouble(ABSENT_BITS);
   private static final long WEIGHT_STEP_BYTES =
       VARIANT.isWeighted() ? LANE_COUNT * Double.BYTES : 0;
-  // A word holds the indexes of two lanes, or of four unless they are wide. These are its lanes'
-  // lowest bits.
-  private static final long PAIR_UNITS = 0x0000_0001_0000_0001L;
+  // A word holds the indexes of two lanes, or of four unless they are wide.
   // By a step's code, the bits of a word's lanes that a difference can have.
   private static final long[] FIELD_MASKS = new long[1 << Byte.SIZE];
 
@@ -81,7 +82,7 @@ final class SlicedGatherKernel implements GatherKernel {
       // Most slices are short, and a loop that the compiler cannot count has no set-up cost.
       do {
         code = Byte.toUnsignedInt(NativeMemory.getByte(widths, toUnsignedLong(stepIndex)));
-        if (VARIANT.form() != Form.UNPACKED) {
+        if (!IS_UNPACKED) {
           long step = toUnsignedLong(stepOffset);
           int width = code & SlicedRows.WIDTH_MASK;
           long mask = FIELD_MASKS[code];
@@ -149,8 +150,9 @@ final class SlicedGatherKernel implements GatherKernel {
     }
     position.widthAddress += toUnsignedLong(stepIndex);
     position.stepAddress +=
-        VARIANT.form() == Form.UNPACKED
-            ? toUnsignedLong(stepIndex) * UnpackedSteps.STEP_BYTES
+        IS_UNPACKED
+            ? toUnsignedLong(stepIndex)
+                * UnpackedSteps.getStepBytes(VARIANT.form() == Form.UNPACKED_WIDE)
             : toUnsignedLong(stepOffset);
     position.weightAddress += toUnsignedLong(stepIndex) * WEIGHT_STEP_BYTES;
   }
@@ -161,15 +163,19 @@ final class SlicedGatherKernel implements GatherKernel {
       return Long.expand(fields, mask);
     }
     if (VARIANT.form() == Form.WIDE) {
-      return ((fields & LOW_HALF) | fields >>> width << Integer.SIZE) & mask;
+      return BitDeposit.spreadPair(fields, width) & mask;
     }
     return BitDeposit.spreadQuad(fields, width);
   }
 
   /** The compiler needs the fewest instructions for these forms. */
   private static long getIndex(long steps, long entry, long quad, long pair, int lane) {
-    if (VARIANT.form() == Form.UNPACKED) {
+    if (VARIANT.form() == Form.UNPACKED_NARROW) {
       return NativeMemory.getUnsignedShort(steps, entry + lane);
+    }
+    if (VARIANT.form() == Form.UNPACKED_WIDE) {
+      long offset = entry * UnpackedSteps.WIDE_INDEX_BYTES + lane * UnpackedSteps.WIDE_INDEX_BYTES;
+      return getLongAtOffset(steps, offset) & UnpackedSteps.MAX_WIDE_INDEX;
     }
     if (VARIANT.form() == Form.WIDE) {
       return lane % 2 == 0 ? pair & LOW_HALF : pair >>> Integer.SIZE;

@@ -10,12 +10,13 @@ import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 
 /**
- * A cache of the steps of some {@link SlicedRows}, with a uint16 index per lane, for which a kernel
- * needs half the instructions. It exists only in spare memory. See
- * journal/superstep-instructions.md.
+ * A cache of the steps of some {@link SlicedRows}, with a uint16 index per lane, or a uint24 if
+ * they are wide, for which a kernel needs half the instructions. It exists only in spare memory.
+ * See journal/superstep-instructions.md.
  */
 final class UnpackedSteps implements AutoCloseable {
-  static final int STEP_BYTES = LANE_COUNT * Character.BYTES;
+  static final long WIDE_INDEX_BYTES = 3;
+  static final long MAX_WIDE_INDEX = (1L << WIDE_INDEX_BYTES * Byte.SIZE) - 1;
 
   private final BufferManager manager;
   private @Nullable NativeBuffer buffer;
@@ -35,14 +36,14 @@ final class UnpackedSteps implements AutoCloseable {
     }
     NativeBuffer steps = buffer;
     if (steps == null) {
-      long size = (long) rows.getStepCount() * STEP_BYTES;
-      if (rows.isWide() || manager.getUsedBytes() + size > manager.getLimitBytes() / 2) {
+      long size = (long) rows.getStepCount() * getStepBytes(rows.isWide());
+      if (rows.getMaxIndex() > MAX_WIDE_INDEX
+          || manager.getUsedBytes() + size > manager.getLimitBytes() / 2) {
         return 0;
       }
       steps = manager.allocateBuffer(size);
       buffer = steps;
-      long target = steps.getAddress();
-      CompilationBarrier.runSeparately(() -> unpackSteps(rows, target));
+      unpackSteps(rows, steps.getAddress());
       steps.sealContent();
     }
     steps.transferPinToWorkingSet();
@@ -71,7 +72,41 @@ final class UnpackedSteps implements AutoCloseable {
     }
   }
 
+  static long getStepBytes(boolean isWide) {
+    return LANE_COUNT * (isWide ? WIDE_INDEX_BYTES : Character.BYTES);
+  }
+
   static void unpackSteps(SlicedRows rows, long target) {
+    if (rows.isWide()) {
+      CompilationBarrier.runSeparately(() -> unpackWideSteps(rows, target));
+    } else {
+      CompilationBarrier.runSeparately(() -> unpackNarrowSteps(rows, target));
+    }
+  }
+
+  private static void unpackWideSteps(SlicedRows rows, long target) {
+    long widths = rows.getWidthsAddress();
+    long source = rows.getStepsAddress();
+    long[] pairs = new long[LANE_COUNT / 2];
+    for (int step = 0, end = rows.getStepCount(); step < end; step++) {
+      int code = NativeMemory.getByte(widths, step);
+      int width = code & SlicedRows.WIDTH_MASK;
+      long mask = (BitDeposit.PAIR_UNITS << width) - BitDeposit.PAIR_UNITS;
+      for (int index = 0; index < LANE_COUNT / 2; index++) {
+        int bit = 2 * index * width;
+        long fields = NativeMemory.getLongAtOffset(source, bit >>> 3) >>> (bit & 7);
+        long pair = pairs[index] + (BitDeposit.spreadPair(fields, width) & mask);
+        NativeMemory.setLongAtOffset(
+            target,
+            ((long) step * LANE_COUNT + 2L * index) * WIDE_INDEX_BYTES,
+            (pair & MAX_WIDE_INDEX) | pair >>> Integer.SIZE << WIDE_INDEX_BYTES * Byte.SIZE);
+        pairs[index] = pair & ~code >> 31;
+      }
+      source += width;
+    }
+  }
+
+  private static void unpackNarrowSteps(SlicedRows rows, long target) {
     long widths = rows.getWidthsAddress();
     long source = rows.getStepsAddress();
     long firstQuad = 0;

@@ -63,12 +63,15 @@ class GatherKernelTest {
           size -> copyBytes(MemorySegment.ofArray(new byte[(int) size])));
       SlicedRows sliced = new SlicedRows(buffers.getLast().getAddress(), isWeighted);
       long results = copyBytes(MemorySegment.ofArray(new double[rows.length]));
-      Form form = sliced.isWide() ? Form.WIDE : unpacksSteps ? Form.UNPACKED : Form.NARROW;
+      Form form = Form.selectForm(sliced, unpacksSteps);
       long steps = sliced.getStepsAddress();
-      if (form == Form.UNPACKED) {
+      if (unpacksSteps) {
         steps =
             copyBytes(
-                MemorySegment.ofArray(new byte[sliced.getStepCount() * UnpackedSteps.STEP_BYTES]));
+                MemorySegment.ofArray(
+                    new byte
+                        [sliced.getStepCount()
+                            * (int) UnpackedSteps.getStepBytes(sliced.isWide())]));
         UnpackedSteps.unpackSteps(sliced, steps);
       }
       GatherKernel.getKernel(

@@ -45,15 +45,18 @@ class UnpackedStepsTest {
   }
 
   @Test
-  void leavesWideRowsPacked() {
-    assertThat(readLastIndex(encodeRow(3, 70_000))).isZero();
+  void unpacksIndexesOfAtMost24Bits() {
+    assertThat(readLastIndex(encodeRow(3, 1 << 24))).isZero();
+    assertThat(readLastIndex(encodeRow(3, (1 << 24) - 1))).isEqualTo((1 << 24) - 1);
   }
 
   /** Returns the first lane's index in the second step, or 0 if the steps are not cached. */
   private int readLastIndex(SlicedRows rows) {
     try (var _ = manager.openWorkingSet()) {
       long steps = cache.pinSteps(rows);
-      return steps == 0 ? 0 : NativeMemory.getUnsignedShort(steps, SlicedRows.LANE_COUNT);
+      long mask = rows.isWide() ? UnpackedSteps.MAX_WIDE_INDEX : Character.MAX_VALUE;
+      long offset = UnpackedSteps.getStepBytes(rows.isWide());
+      return steps == 0 ? 0 : (int) (NativeMemory.getLongAtOffset(steps, offset) & mask);
     }
   }
 
