@@ -51,7 +51,7 @@ class MalformedChunkTest {
   // By superstep. Channels 0 and 1 are always dense.
   private static final long[] DENSE_CHANNELS = {0b11, 0b111, 0b1111, 0b11};
 
-  /** Sends every type of chunk. */
+  /** Sends every type of chunk but residuals, which {@code ResidualTest} alters. */
   public static final class EveryChannelProgram implements VertexProgram {
     private final LongProperty label;
     private final LongProperty level;
@@ -118,7 +118,13 @@ class MalformedChunkTest {
     runSupersteps((_, payloads) -> payloads.forEach(payload -> types.add(Chunk.readType(payload))));
 
     assertThat(types)
-        .isEqualTo(EnumSet.complementOf(EnumSet.of(Chunk.Type.SLOTS, Chunk.Type.RETAINED_RANGES)));
+        .isEqualTo(
+            EnumSet.complementOf(
+                EnumSet.of(
+                    Chunk.Type.SLOTS,
+                    Chunk.Type.PREDICTABLE_SLOTS,
+                    Chunk.Type.RETAINED_RANGES,
+                    Chunk.Type.RESIDUALS)));
   }
 
   @Property(tries = 200, seed = "1", shrinking = ShrinkingMode.OFF)
