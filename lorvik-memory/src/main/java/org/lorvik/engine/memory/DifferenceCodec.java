@@ -71,16 +71,27 @@ public final class DifferenceCodec {
   /** Writes the {@code count} values of {@code column}, shifted left, to {@code target}. */
   public static void decodeValues(long column, int count, int shift, long target) {
     long source = column;
-    for (int start = 0; start < count; start += BLOCK_LENGTH) {
-      int header = (int) getLongAtOffset(source, 0);
+    for (int start = 0; start < count; ) {
+      long word = getLongAtOffset(source, 0);
+      int header = (int) word;
       int width = header & (SPARSE_FLAG - 1);
       long values = target + (long) start * Long.BYTES;
-      if ((header & SPARSE_FLAG) == 0 && width > 0 && count - start >= BLOCK_LENGTH) {
+      // A block of zeros is one zero byte.
+      int zeroBlockCount = Long.numberOfTrailingZeros(word) / Byte.SIZE;
+      if (zeroBlockCount > 0) {
+        int zeroCount = Math.min(zeroBlockCount * BLOCK_LENGTH, count - start);
+        NativeMemory.fillLongs(values, zeroCount, 0);
+        source += zeroBlockCount;
+        start += zeroCount;
+        continue;
+      }
+      if ((header & SPARSE_FLAG) == 0 && count - start >= BLOCK_LENGTH) {
         decodeFullBlock(source + 1, width, shift, values);
       } else {
         decodeOtherBlock(source, header, Math.min(BLOCK_LENGTH, count - start), shift, values);
       }
       source += getBlockSize(header);
+      start += BLOCK_LENGTH;
     }
   }
 
@@ -119,7 +130,7 @@ public final class DifferenceCodec {
     boolean isSparse = (header & SPARSE_FLAG) != 0;
     int width = header & (SPARSE_FLAG - 1);
     long fields = block + (isSparse ? SPARSE_HEADER_BYTES : 1);
-    int mask = (isSparse ? getMask(header) : width == 0 ? 0 : -1) & ((1 << count) - 1);
+    int mask = (isSparse ? getMask(header) : -1) & ((1 << count) - 1);
     for (int index = 0; index < count; index++) {
       setLong(values, index, 0);
     }
