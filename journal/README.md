@@ -76,6 +76,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [A search's filters on many workers](search-filters.md)
 - [Shared rows](shared-rows.md)
 - [Fewer instructions per PageRank superstep](superstep-instructions.md)
+- [Predicted differences](predicted-differences.md)
+- [A dense superstep's CPU time at the main job's shape](dense-superstep-profile.md)
 - [Vector channels](vector-channels.md)
 - [Harmonic centrality in passes](hyperball.md)
 - [PageRank for many topics](topic-ranks.md)
