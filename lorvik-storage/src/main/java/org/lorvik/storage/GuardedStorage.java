@@ -113,8 +113,14 @@ public final class GuardedStorage implements ReplicatedStorage {
 
   @Override
   public StorageOutput createFile(String location, Durability durability) throws IOException {
+    return createFile(location, durability, ReplicaHint.NONE);
+  }
+
+  @Override
+  public StorageOutput createFile(String location, Durability durability, ReplicaHint hint)
+      throws IOException {
     checkFileSystem(location);
-    StorageOutput output = storage.createFile(location, durability);
+    StorageOutput output = storage.createFile(location, durability, hint);
     return new StorageOutput() {
       @Override
       public void write(MemorySegment source) throws IOException {

@@ -19,7 +19,6 @@ import org.lorvik.engine.job.InterruptibleThreads;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.OutputManifest;
-import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.StagedFile;
 import org.lorvik.engine.proto.TopValue;
 import org.lorvik.engine.proto.WriteOutput;
@@ -35,6 +34,7 @@ public final class OutputStager implements AutoCloseable {
   private final JobContext.Loop storageLoop;
   private final WriteOutput command;
   private final OutputFiles files;
+  private final OutputPlacement placement;
   private final OutputWriter writer;
   private final List<Integer> ownFiles = new ArrayList<>();
   private final Map<Integer, OutputRows> incompleteFiles = new HashMap<>();
@@ -43,7 +43,8 @@ public final class OutputStager implements AutoCloseable {
   private List<TopValue> topValues = List.of();
   private boolean isClosed;
 
-  OutputStager(JobContext context, WriteOutput command) {
+  OutputStager(JobContext context, WriteOutput command, OutputPlacement placement) {
+    this.placement = placement;
     this.command = command;
     bufferManager = context.bufferManager;
     columnCount = context.schema.getColumns().getOutputColumns().size();
@@ -54,14 +55,10 @@ public final class OutputStager implements AutoCloseable {
 
   /** Keeps the rows of its own files, and sends the others to {@code sink}. */
   void distributeRows(
-      JobContext context,
-      List<Partition> partitions,
-      List<ShardAssignment> shards,
-      Set<Integer> ownShardIds,
-      PayloadSink sink) {
+      JobContext context, List<Partition> partitions, Set<Integer> ownShardIds, PayloadSink sink) {
     int sourceShard = ownShardIds.iterator().next();
     AtomicInteger nextChunkIndex = new AtomicInteger();
-    new OutputShuffle(context, files, shards)
+    new OutputShuffle(context, files, placement)
         .sendRows(
             partitions,
             BitSet.valueOf(command.getStagedFiles().toByteArray()),
@@ -112,7 +109,9 @@ public final class OutputStager implements AutoCloseable {
           for (OutputRows rows = startWrite(); rows != null; rows = startWrite()) {
             boolean isStaged = false;
             try {
-              onStaged.accept(writer.writeFile(rows));
+              onStaged.accept(
+                  writer.writeFile(
+                      rows, placement.createReplicaHint(files.getFirstRank(rows.file))));
               isStaged = true;
             } finally {
               writingThreads.removeCurrentThread();

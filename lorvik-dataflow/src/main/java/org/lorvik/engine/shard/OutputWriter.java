@@ -22,6 +22,7 @@ import org.lorvik.engine.proto.TopValue;
 import org.lorvik.formats.output.OutputFormat;
 import org.lorvik.formats.output.ResultColumn;
 import org.lorvik.formats.output.ResultWriter;
+import org.lorvik.storage.ReplicaHint;
 import org.lorvik.storage.Storage;
 import org.lorvik.storage.StorageOutput;
 import org.lorvik.storage.VerifiedOutput;
@@ -66,11 +67,11 @@ final class OutputWriter {
     digitCount = Math.max(MIN_DIGIT_COUNT, Integer.toString(fileCount).length());
   }
 
-  StagedFile writeFile(OutputRows rows) throws IOException {
+  StagedFile writeFile(OutputRows rows, ReplicaHint hint) throws IOException {
     String name = getFileName(rows.file);
     acquirePermit(name);
     boolean hasPermit = true;
-    try (VerifiedOutput output = new VerifiedOutput(storage, directory + "/" + name)) {
+    try (VerifiedOutput output = new VerifiedOutput(storage, directory + "/" + name, hint)) {
       formatRows(rows, output);
       hasPermit = false;
       formattingPermits.release();

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -292,7 +293,10 @@ public final class ShardSet implements AutoCloseable {
    * UndeliveredMessages}, to {@code sink}. The caller closes the result.
    */
   public OutputStager startOutput(
-      WriteOutput command, List<ShardAssignment> allShards, PayloadSink sink) {
+      WriteOutput command,
+      List<ShardAssignment> allShards,
+      Function<ShardAssignment, String> hostByShard,
+      PayloadSink sink) {
     shards.values().forEach(Shard::discardInboxes);
     List<Partition> partitions = listPartitions();
     AtomicInteger nextChunkIndex = new AtomicInteger();
@@ -305,10 +309,13 @@ public final class ShardSet implements AutoCloseable {
         partitions,
         allShards,
         (target, payload) -> numberingSink.sendPayload(sourceShard, target, 0, payload));
-    OutputStager stager = new OutputStager(Objects.requireNonNull(context), command);
+    OutputPlacement placement =
+        new OutputPlacement(
+            Objects.requireNonNull(context).graph.getFirstVertexIndexes(), allShards, hostByShard);
+    OutputStager stager = new OutputStager(Objects.requireNonNull(context), command, placement);
     try {
       stager.distributeRows(
-          Objects.requireNonNull(context), partitions, allShards, shards.keySet(), numberingSink);
+          Objects.requireNonNull(context), partitions, shards.keySet(), numberingSink);
       return stager;
     } catch (RuntimeException exception) {
       stager.close();

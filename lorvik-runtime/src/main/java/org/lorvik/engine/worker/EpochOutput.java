@@ -127,7 +127,8 @@ final class EpochOutput {
 
   private OutputStager sendRows(WriteOutput command) {
     try (RoundOutput output = new RoundOutput(peers, bufferManager, round)) {
-      OutputStager newStager = shardSet.startOutput(command, peers.getShards(), output);
+      OutputStager newStager =
+          shardSet.startOutput(command, peers.getShards(), peers::getOwnerHost, output);
       try {
         output.sendBatches(peers.getOwnShards());
         return newStager;

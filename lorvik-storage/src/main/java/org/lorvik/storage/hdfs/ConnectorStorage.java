@@ -29,6 +29,7 @@ import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Locations;
 import org.lorvik.storage.PermanentStorageException;
 import org.lorvik.storage.RemoteStorage;
+import org.lorvik.storage.ReplicaHint;
 import org.lorvik.storage.StorageExceptions;
 import org.lorvik.storage.StorageOutput;
 
@@ -144,7 +145,8 @@ public final class ConnectorStorage extends RemoteStorage {
   }
 
   @Override
-  protected StorageOutput openOutput(String location, Durability durability) throws IOException {
+  protected StorageOutput openOutput(String location, Durability durability, ReplicaHint hint)
+      throws IOException {
     throw new PermanentStorageException(Locations.describeReadOnlyScheme(location));
   }
 

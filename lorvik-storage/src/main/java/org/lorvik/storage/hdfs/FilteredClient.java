@@ -2,6 +2,7 @@ package org.lorvik.storage.hdfs;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.EnumSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -34,7 +35,8 @@ final class FilteredClient implements Closeable {
   }
 
   /** Creates a replicated file whose blocks are synced. */
-  FSDataOutputStream createFile(Path path, short replicaCount, boolean createsParents)
+  FSDataOutputStream createFile(
+      Path path, short replicaCount, InetSocketAddress[] favoredNodes, boolean createsParents)
       throws IOException {
     var stream =
         client.create(
@@ -46,7 +48,8 @@ final class FilteredClient implements Closeable {
             fileSystem.getDefaultBlockSize(path),
             /* progress= */ null,
             client.getConf().getIoBufferSize(),
-            /* checksumOpt= */ null);
+            /* checksumOpt= */ null,
+            favoredNodes);
     return fileSystem.getClient().createWrappedOutputStream(stream, null);
   }
 
