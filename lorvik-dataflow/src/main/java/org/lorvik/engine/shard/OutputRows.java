@@ -7,7 +7,6 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.compute.message.MessageRun;
@@ -28,7 +27,10 @@ final class OutputRows implements AutoCloseable {
   private final BufferManager bufferManager;
   private final int columnCount;
   private final List<NativeBuffer> payloads = new ArrayList<>();
-  // The ids and then each column, which replace the payloads if those overlap.
+  // These replace the payloads if those overlap. The list has the ids, with a single column's
+  // values
+  // or else with row numbers.
+  private final MessageList sortedRows;
   private final List<NativeBuffer> sortedColumns = new ArrayList<>();
   private long missingRowCount;
 
@@ -38,6 +40,7 @@ final class OutputRows implements AutoCloseable {
     this.missingRowCount = rowCount;
     this.columnCount = columnCount;
     this.bufferManager = bufferManager;
+    sortedRows = MessageList.createEvictable(bufferManager);
   }
 
   static int getMaxPayloadRowCount(int columnCount) {
@@ -82,32 +85,34 @@ final class OutputRows implements AutoCloseable {
     if (!payloads.isEmpty() && !areIdsAscending()) {
       replacePayloads();
     }
+    sortedRows.pinMessages();
     sortedColumns.forEach(NativeBuffer::pinInWorkingSet);
   }
 
-  /** Sorts the row numbers once. A finished column is evictable until the payloads are freed. */
   private void replacePayloads() {
     freeSortedColumns();
-    MessageList order = MessageList.createEvictable(bufferManager);
-    try {
-      order.reserveCapacity(MessageRun.sumCounts(getRuns(0)));
-      getRuns(0).forEach(run -> addRowNumbers(run, order));
-      new MessageSorter(bufferManager).sortMessages(order, null);
-      long columnBytes = (long) order.getCount() * Long.BYTES;
-      addSortedColumn(
-          columnBytes,
-          target -> copyBytes(order.getRun(0, order.getCount()).keys(), target, columnBytes));
-      try (NativeBuffer unsorted = bufferManager.acquireBuffer(columnBytes)) {
-        for (int column = 0; column < columnCount; column++) {
-          copyRuns(getRuns(column), MessageRun::values, unsorted.getAddress());
-          addSortedColumn(
-              columnBytes, target -> gatherValues(unsorted.getAddress(), order, target));
-        }
-      }
-    } finally {
-      order.clearMessages();
+    List<MessageRun> runs = getRuns(0);
+    sortedRows.reserveCapacity(MessageRun.sumCounts(runs));
+    runs.forEach(columnCount == 1 ? sortedRows::addRun : run -> addRowNumbers(run, sortedRows));
+    new MessageSorter(bufferManager).sortMessages(sortedRows, null);
+    if (columnCount > 1) {
+      gatherColumns();
     }
     freePayloads();
+  }
+
+  /** A finished column is evictable until the payloads are freed. */
+  private void gatherColumns() {
+    long columnBytes = (long) sortedRows.getCount() * Long.BYTES;
+    try (NativeBuffer unsorted = bufferManager.acquireBuffer(columnBytes)) {
+      for (int column = 0; column < columnCount; column++) {
+        copyRuns(getRuns(column), MessageRun::values, unsorted.getAddress());
+        NativeBuffer sorted = bufferManager.acquireBuffer(columnBytes);
+        sortedColumns.add(sorted);
+        gatherValues(unsorted.getAddress(), sortedRows, sorted.getAddress());
+        sorted.sealContent().unpin();
+      }
+    }
   }
 
   private static void addRowNumbers(MessageRun run, MessageList order) {
@@ -122,21 +127,14 @@ final class OutputRows implements AutoCloseable {
     }
   }
 
-  private void addSortedColumn(long byteCount, LongConsumer filler) {
-    NativeBuffer column = bufferManager.acquireBuffer(byteCount);
-    sortedColumns.add(column);
-    filler.accept(column.getAddress());
-    column.sealContent().unpin();
-  }
-
   List<MemorySegment> getIds() {
-    return payloads.isEmpty() ? getSortedColumn(0) : getSegments(0, MessageRun::keys);
+    return getSegments(0, MessageRun::keys);
   }
 
   List<MemorySegment> getValues(int column) {
-    return payloads.isEmpty()
-        ? getSortedColumn(1 + column)
-        : getSegments(column, MessageRun::values);
+    return sortedColumns.isEmpty()
+        ? getSegments(column, MessageRun::values)
+        : List.of(sortedColumns.get(column).getSegment());
   }
 
   @Override
@@ -158,14 +156,12 @@ final class OutputRows implements AutoCloseable {
   }
 
   private List<MemorySegment> getSegments(int column, ToLongFunction<MessageRun> array) {
-    return getRuns(column).stream()
+    List<MessageRun> runs =
+        payloads.isEmpty() ? List.of(sortedRows.getRun(0, sortedRows.getCount())) : getRuns(column);
+    return runs.stream()
         .map(
             run -> NativeMemory.getSegment(array.applyAsLong(run), (long) run.count() * Long.BYTES))
         .toList();
-  }
-
-  private List<MemorySegment> getSortedColumn(int index) {
-    return List.of(sortedColumns.get(index).getSegment());
   }
 
   private List<MessageRun> getRuns(int column) {
@@ -178,6 +174,7 @@ final class OutputRows implements AutoCloseable {
   }
 
   private void freeSortedColumns() {
+    sortedRows.clearMessages();
     sortedColumns.forEach(NativeBuffer::close);
     sortedColumns.clear();
   }
