@@ -252,11 +252,12 @@ final class WorkerJob {
                       standbyCopies.close();
                       peerBlocks.close();
                       taskExecutor.deleteAllFiles();
-                      resources.deleteUnusedLogFiles();
                       resources.bufferManager().freeUnusedBuffers();
                       return true;
                     },
                     _ -> {
+                      // This can take a second, so it only precedes the next job's log writes.
+                      runOnLogExecutor(resources::deleteUnusedLogFiles);
                       onStopped.run();
                       releaseFreePages();
                     },
