@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -114,8 +115,9 @@ record MountDeclarations(Path root) {
     Set<String> unitNames = new HashSet<>();
     for (String directory :
         Stream.concat(LOCAL_UNIT_DIRECTORIES.stream(), VENDOR_UNIT_DIRECTORIES.stream()).toList()) {
-      for (String name : listNames(directory)) {
-        if ((name.endsWith(".mount") || name.endsWith(".automount")) && unitNames.add(name)) {
+      for (String name :
+          listNames(directory, name -> name.endsWith(".mount") || name.endsWith(".automount"))) {
+        if (unitNames.add(name)) {
           List<String> lines = readJoinedLines(directory + "/" + name);
           String type = findSetting(lines, "Type");
           // Distributions ship a tmp.mount, which many machines and all containers never start.
@@ -143,6 +145,7 @@ record MountDeclarations(Path root) {
 
   private static String findSetting(List<String> lines, String key) {
     return lines.stream()
+        .filter(line -> line.regionMatches(/* ignoreCase= */ true, 0, key, 0, key.length()))
         .map(UNIT_SETTING::matcher)
         .filter(setting -> setting.matches() && setting.group(1).equalsIgnoreCase(key))
         .map(setting -> setting.group(2).replace("\"", ""))
@@ -223,8 +226,7 @@ record MountDeclarations(Path root) {
     }
     String file = parts.group(2).startsWith("/") ? parts.group(2) : "/etc/" + parts.group(2);
     if ("dir".equals(parts.group(1))) {
-      return listNames(file).stream()
-          .filter(name -> name.endsWith(".autofs") && !name.startsWith("."))
+      return listNames(file, name -> name.endsWith(".autofs") && !name.startsWith(".")).stream()
           .map(name -> file + "/" + name)
           .toList();
     }
@@ -235,9 +237,9 @@ record MountDeclarations(Path root) {
     return new File(root.toFile(), path);
   }
 
-  private List<String> listNames(String directory) {
+  private List<String> listNames(String directory, Predicate<String> isSelected) {
     String[] names = getFile(directory).list();
-    return names == null ? List.of() : Arrays.stream(names).sorted().toList();
+    return names == null ? List.of() : Arrays.stream(names).filter(isSelected).sorted().toList();
   }
 
   private List<String> readJoinedLines(String file) {

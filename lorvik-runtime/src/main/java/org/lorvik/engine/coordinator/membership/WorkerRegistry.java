@@ -297,9 +297,13 @@ public final class WorkerRegistry {
   }
 
   public boolean areAllDraining(ReplicatedJob job) {
-    return members.keySet().stream()
-        .filter(incarnation -> cluster.getAllocations().allowsWorker(job, incarnation))
-        .allMatch(cluster::isDraining);
+    for (long incarnation : members.keySet()) {
+      if (cluster.getAllocations().allowsWorker(job, incarnation)
+          && !cluster.isDraining(incarnation)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Removes a leaving worker, and then lets its process exit. */
