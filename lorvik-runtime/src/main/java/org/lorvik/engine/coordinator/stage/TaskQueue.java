@@ -60,6 +60,10 @@ final class TaskQueue {
     return taskIndexes.isEmpty();
   }
 
+  int getTaskCount() {
+    return taskIndexes.size();
+  }
+
   void addFirstTask(int taskIndex) {
     taskIndexes.addFirst(taskIndex);
   }
@@ -79,8 +83,11 @@ final class TaskQueue {
     }
   }
 
-  /** Removes the first task that prefers the worker. */
-  Optional<Integer> takePreferringTask(WorkerInfo worker) {
+  /** Removes the first task that prefers the worker, unless others would complete it earlier. */
+  Optional<Integer> takePreferringTask(WorkerInfo worker, StageForecast forecast) {
+    if (forecast.delaysStage(worker.getIncarnation(), transferMillis)) {
+      return Optional.empty();
+    }
     Optional<Integer> taskIndex =
         taskIndexes.stream().filter(index -> prefersWorker(index, worker)).findFirst();
     taskIndex.ifPresent(taskIndexes::remove);
@@ -88,28 +95,24 @@ final class TaskQueue {
   }
 
   /**
-   * Removes the first task that prefers no incarnation, or else the last task of the worker that
-   * most tasks prefer, which is probably the slowest. A worker keeps the tasks that it will
-   * probably start before their input could be transferred.
-   *
-   * @param threadMillisByIncarnation for each busy worker, the estimated time until one more thread
-   *     is free
+   * Removes the first task that prefers no incarnation, or else the task that its preferred worker
+   * would complete last. That worker keeps the tasks that it would complete before {@code worker}
+   * has fetched their input and run them.
    */
-  Optional<Integer> stealTask(Map<Long, Long> threadMillisByIncarnation) {
+  Optional<Integer> stealTask(WorkerInfo worker, StageForecast forecast) {
     Map<Long, Integer> taskCounts = new HashMap<>();
     Optional<Integer> selected = Optional.empty();
-    int maxTaskCount = 0;
+    double latestMillis = forecast.getTaskMillis(worker.getIncarnation()) + transferMillis;
     for (int taskIndex : taskIndexes) {
       long incarnation = getPreferredIncarnation(taskIndex);
       if (incarnation == 0) {
         selected = Optional.of(taskIndex);
         break;
       }
-      int taskCount = taskCounts.merge(incarnation, 1, Integer::sum);
-      long waitMillis =
-          taskCount * threadMillisByIncarnation.getOrDefault(incarnation, transferMillis);
-      if (taskCount > maxTaskCount && waitMillis >= transferMillis) {
-        maxTaskCount = taskCount;
+      int position = taskCounts.merge(incarnation, 1, Integer::sum) - 1;
+      double completionMillis = forecast.predictCompletionMillis(incarnation, position);
+      if (completionMillis >= latestMillis) {
+        latestMillis = completionMillis;
         selected = Optional.of(taskIndex);
       }
     }
@@ -125,7 +128,7 @@ final class TaskQueue {
   }
 
   private boolean prefersWorker(int taskIndex, WorkerInfo worker) {
-    if (taskIndex >= 0 && taskIndex < inputHosts.size()) {
+    if (hasInputHosts(taskIndex)) {
       return inputHosts.get(taskIndex).getHostsList().contains(worker.getHost());
     }
     return getPreferredIncarnation(taskIndex) == worker.getIncarnation();
@@ -136,11 +139,15 @@ final class TaskQueue {
     if (taskIndex >= 0 && taskIndex < owners.length) {
       return owners[taskIndex];
     }
-    if (!hasKey(taskIndex)) {
+    if (!hasKey(taskIndex) || hasInputHosts(taskIndex)) {
       return 0;
     }
     int key = affinityKeys.get(taskIndex);
     return incarnationsByKey.getOrDefault(Math.max(key, ~key), 0L);
+  }
+
+  private boolean hasInputHosts(int taskIndex) {
+    return taskIndex >= 0 && taskIndex < inputHosts.size();
   }
 
   private boolean hasKey(int taskIndex) {
