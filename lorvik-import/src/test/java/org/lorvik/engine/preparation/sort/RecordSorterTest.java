@@ -21,7 +21,7 @@ import org.lorvik.storage.InMemoryStorage;
 import org.lorvik.storage.Storage;
 
 class RecordSorterTest {
-  private record LocalContext(Storage storage, long memoryBytes, int requestConcurrency)
+  record LocalContext(Storage storage, long memoryBytes, int requestConcurrency)
       implements SortContext {
     @Override
     public Storage getStorage() {
