@@ -19,9 +19,6 @@ final class TaskDurations {
   private static final double MIN_SLOWDOWN = 0.5;
   private static final double MAX_SLOWDOWN = 5;
 
-  /** The slowdown at the stage's start has the weight of this many samples. */
-  private static final double PRIOR_SAMPLE_COUNT = 2;
-
   /** Scales the logarithm of an unused worker's slowdown per stage, so that it gets tasks again. */
   private static final double DECAY_FACTOR = 0.8;
 
@@ -58,15 +55,17 @@ final class TaskDurations {
         : OptionalDouble.of(sortedBaseMillis.get(sortedBaseMillis.size() / 2));
   }
 
+  /** Returns the geometric mean of the stage's samples and of the slowdown at its start, if any. */
   double estimateSlowdown(long incarnation) {
-    double logSum = PRIOR_SAMPLE_COUNT * priorLogSlowdowns.getOrDefault(incarnation, 0.0);
+    double logSum = priorLogSlowdowns.getOrDefault(incarnation, 0.0);
     List<Long> samples =
         hasUsableSamples() ? samplesByIncarnation.getOrDefault(incarnation, List.of()) : List.of();
     double baseMillis = estimateBaseMillis().orElse(0);
     for (long millis : samples) {
       logSum += Math.log(Math.clamp(millis / baseMillis, MIN_SLOWDOWN, MAX_SLOWDOWN));
     }
-    return Math.exp(logSum / (PRIOR_SAMPLE_COUNT + samples.size()));
+    int count = samples.size() + (priorLogSlowdowns.containsKey(incarnation) ? 1 : 0);
+    return Math.exp(logSum / Math.max(1, count));
   }
 
   private boolean hasUsableSamples() {

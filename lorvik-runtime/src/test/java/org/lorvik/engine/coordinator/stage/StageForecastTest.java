@@ -21,7 +21,7 @@ class StageForecastTest {
   void slowWorkerGetsTheFirstTasksOfALaterStageButNotTheLast() {
     recordStage(1000, 4000);
 
-    assertThat(createForecast(List.of(), 16).delaysStage(SLOW, 0)).isFalse();
+    assertThat(createForecast(List.of(), 20).delaysStage(SLOW, 0)).isFalse();
     assertThat(createForecast(List.of(), 8).delaysStage(SLOW, 0)).isTrue();
     assertThat(createForecast(List.of(), 1).delaysStage(FAST, 0)).isFalse();
   }
@@ -45,6 +45,15 @@ class StageForecastTest {
     }
 
     assertThat(durations.estimateSlowdown(SLOW)).isBetween(1.0, 1.5);
+  }
+
+  @Test
+  void firstSampleOfAWorkerIsItsSlowdown() {
+    durations.recordDuration(FAST, 1000);
+    durations.recordDuration(FAST, 1000);
+    durations.recordDuration(SLOW, 2000);
+
+    assertThat(durations.estimateSlowdown(SLOW)).isBetween(1.99, 2.01);
   }
 
   @Test
