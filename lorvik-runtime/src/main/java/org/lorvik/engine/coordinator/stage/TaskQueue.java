@@ -15,11 +15,8 @@ import org.lorvik.engine.proto.WorkerInfo;
 
 /** The waiting tasks of a stage, and the workers that probably have their input on a local disk. */
 final class TaskQueue {
-  /**
-   * The rate at which a worker whose cores are busy serves a file
-   * (journal/import-at-300-machines.md).
-   */
-  private static final long TRANSFER_BYTES_PER_MILLISECOND = 32_000;
+  /** The rate at which a worker whose cores are busy serves a file (journal/stage-scheduling.md). */
+  private static final long TRANSFER_BYTES_PER_MILLISECOND = 64_000;
 
   private final SequencedSet<Integer> taskIndexes = new LinkedHashSet<>();
   private final Map<Integer, Long> incarnationsByKey = new HashMap<>();

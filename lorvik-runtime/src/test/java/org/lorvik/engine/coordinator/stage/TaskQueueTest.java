@@ -58,7 +58,7 @@ class TaskQueueTest {
         Stage.newBuilder()
             .setTaskCount(4)
             .addAllAffinityKeys(List.of(~5, ~5, ~5, ~5))
-            .setLocalInputBytes(320_000_000)
+            .setLocalInputBytes(640_000_000)
             .build());
 
     assertThat(queue.stealTask(THIEF, forecastBusyWorker(2000))).isEmpty();
@@ -101,7 +101,7 @@ class TaskQueueTest {
     assertThat(queue.takePreferringTask(WORKER, forecast)).isEmpty();
     assertThat(queue.stealTask(THIEF, forecast)).hasValue(0);
 
-    queue.startStage(stage.toBuilder().setLocalInputBytes(320_000_000).build());
+    queue.startStage(stage.toBuilder().setLocalInputBytes(640_000_000).build());
 
     assertThat(queue.stealTask(THIEF, forecast)).isEmpty();
     assertThat(queue.takePreferringTask(WORKER, forecast)).hasValue(0);
