@@ -65,6 +65,7 @@ public final class StageDriver {
   private final WorkerRegistry membership;
   private final JobMemory memory;
   private final TaskMemory taskMemory;
+  private final HostSpeeds hostSpeeds;
   private final TaskSpeeds speeds;
   private final JobFailureHandler failures;
   private GraphRequirements requirements;
@@ -117,6 +118,7 @@ public final class StageDriver {
             () -> membership.getUsableWorkers(job.getReplicated()),
             memory::getUnevictableBytes,
             job.getReplicated().getStage().getMaxTaskMemoryBytes());
+    this.hostSpeeds = hostSpeeds;
     this.speeds = new TaskSpeeds(hostSpeeds);
     attempts = new TaskAttempts(context, membership, messages);
     this.requirements = requirements;
@@ -490,7 +492,7 @@ public final class StageDriver {
       return;
     }
     RunTask template = createTaskTemplate(workers);
-    waitingTasks.assignOwners(workers);
+    waitingTasks.assignOwners(workers, hostSpeeds::predictRelativeSpeed);
     StageForecast forecast =
         new StageForecast(
             durations,

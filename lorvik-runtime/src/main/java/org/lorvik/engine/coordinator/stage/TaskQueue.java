@@ -1,21 +1,22 @@
 package org.lorvik.engine.coordinator.stage;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.lorvik.engine.proto.HostList;
 import org.lorvik.engine.proto.Stage;
 import org.lorvik.engine.proto.WorkerInfo;
 
 /** The waiting tasks of a stage, and the workers that probably have their input on a local disk. */
 final class TaskQueue {
-  /** The rate at which a worker whose cores are busy serves a file (journal/stage-scheduling.md). */
+  /**
+   * The rate at which a worker whose cores are busy serves a file (journal/stage-scheduling.md).
+   */
   private static final long TRANSFER_BYTES_PER_MILLISECOND = 64_000;
 
   private final SequencedSet<Integer> taskIndexes = new LinkedHashSet<>();
@@ -38,18 +39,25 @@ final class TaskQueue {
   }
 
   /**
-   * Divides the stage's tasks among {@code workers} by their threads, as a first placement does.
+   * Divides the stage's tasks among {@code workers} by their threads and their speeds per thread,
+   * as a first placement does.
    */
-  void assignOwners(List<WorkerInfo> workers) {
-    if (owners.length > 0 && owners[0] == 0) {
-      long[] threads =
-          workers.stream()
-              .flatMapToLong(
-                  worker ->
-                      LongStream.generate(worker::getIncarnation).limit(worker.getThreadCount()))
-              .toArray();
-      Arrays.setAll(
-          owners, task -> threads[(int) ((2L * task + 1) * threads.length / (2L * owners.length))]);
+  void assignOwners(List<WorkerInfo> workers, ToDoubleFunction<WorkerInfo> threadSpeeds) {
+    if (owners.length == 0 || owners[0] != 0) {
+      return;
+    }
+    double[] shareEnds =
+        workers.stream()
+            .mapToDouble(worker -> worker.getThreadCount() * threadSpeeds.applyAsDouble(worker))
+            .toArray();
+    for (int worker = 1; worker < shareEnds.length; worker++) {
+      shareEnds[worker] += shareEnds[worker - 1];
+    }
+    for (int task = 0, worker = 0; task < owners.length; task++) {
+      while (shareEnds[worker] <= (task + 0.5) * shareEnds[shareEnds.length - 1] / owners.length) {
+        worker++;
+      }
+      owners[task] = workers.get(worker).getIncarnation();
     }
   }
 

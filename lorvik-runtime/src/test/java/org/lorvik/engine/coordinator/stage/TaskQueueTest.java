@@ -40,13 +40,23 @@ class TaskQueueTest {
     WorkerInfo second = first.toBuilder().setIncarnation(2).build();
     WorkerInfo third = first.toBuilder().setIncarnation(3).setThreadCount(2).build();
     queue.startStage(Stage.newBuilder().setTaskCount(8).setFollowsPlacement(true).build());
-    queue.assignOwners(List.of(first, second, third));
+    queue.assignOwners(List.of(first, second, third), _ -> 1);
 
     assertThat(queue.takePreferringTask(second, IDLE)).hasValue(2);
     assertThat(queue.takePreferringTask(second, IDLE)).hasValue(3);
     assertThat(queue.takePreferringTask(second, IDLE)).isEmpty();
     assertThat(queue.stealTask(second, IDLE)).hasValue(7);
     assertThat(queue.takePreferringTask(third, IDLE)).hasValue(4);
+  }
+
+  @Test
+  void fasterWorkerOwnsALongerRange() {
+    WorkerInfo slow = WorkerInfo.newBuilder().setIncarnation(1).setThreadCount(1).build();
+    WorkerInfo fast = slow.toBuilder().setIncarnation(2).build();
+    queue.startStage(Stage.newBuilder().setTaskCount(8).setFollowsPlacement(true).build());
+    queue.assignOwners(List.of(slow, fast), worker -> worker.equals(slow) ? 0.5 : 1.5);
+
+    assertThat(queue.takePreferringTask(fast, IDLE)).hasValue(2);
   }
 
   @Test
