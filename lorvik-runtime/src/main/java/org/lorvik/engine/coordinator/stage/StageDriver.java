@@ -276,10 +276,11 @@ public final class StageDriver {
     }
   }
 
+  /** A cancelled attempt of an earlier stage counts from the start of this one. */
   private RunningAttempt describeAttempt(Attempt attempt) {
     return new RunningAttempt(
         attempt.worker().getIncarnation(),
-        context.getNowMillis() - attempt.startMillis(),
+        context.getNowMillis() - Math.max(attempt.startMillis(), stageStartMillis),
         waitingTasks.getTransferMillis(attempt.task().getTaskIndex(), attempt.worker()));
   }
 
