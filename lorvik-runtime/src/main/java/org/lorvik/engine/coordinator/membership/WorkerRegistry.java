@@ -40,14 +40,16 @@ public final class WorkerRegistry {
 
   private static final class Member {
     final WorkerInfo info;
+    final StealHistory stealHistory;
     long connectionId = NO_CONNECTION;
     // When its process exits, after SIGTERM.
     long exitDeadlineMillis = Long.MAX_VALUE;
     boolean hasConnected;
     WorkerMetrics metrics = WorkerMetrics.getDefaultInstance();
 
-    Member(WorkerInfo info) {
+    Member(WorkerInfo info, long nowMillis) {
       this.info = info;
+      this.stealHistory = new StealHistory(nowMillis);
     }
   }
 
@@ -72,7 +74,7 @@ public final class WorkerRegistry {
     this.heartbeats = new HeartbeatManager(context);
     this.blocklist = new Blocklist(context, cluster, () -> version++);
     for (WorkerInfo worker : cluster.getWorkers().values()) {
-      members.put(worker.getIncarnation(), new Member(worker));
+      members.put(worker.getIncarnation(), new Member(worker, context.getNowMillis()));
       // Workers need up to one timeout to notice that the leader has changed.
       heartbeats.startTimer(
           worker.getIncarnation(), context.getNowMillis() + heartbeats.getTimeoutMillis());
@@ -213,8 +215,16 @@ public final class WorkerRegistry {
     return getMetrics(incarnation).getStealPercent() >= Timeouts.STARVED_STEAL_PERCENT;
   }
 
+  /** Returns the share of a live worker's CPU time that was stolen in about the last minute. */
+  public double getStealFraction(long incarnation) {
+    return getMember(incarnation).stealHistory.getStealFraction();
+  }
+
   public void recordHeartbeat(long incarnation, WorkerMetrics metrics) {
     setMetrics(incarnation, metrics);
+    getMember(incarnation)
+        .stealHistory
+        .addSample(metrics.getStealPercent(), context.getNowMillis());
     heartbeats.recordHeartbeat(incarnation);
   }
 
@@ -231,7 +241,7 @@ public final class WorkerRegistry {
 
   public void addMember(WorkerInfo worker) {
     lastJoinMillis = context.getNowMillis();
-    members.putIfAbsent(worker.getIncarnation(), new Member(worker));
+    members.putIfAbsent(worker.getIncarnation(), new Member(worker, context.getNowMillis()));
     heartbeats.startTimer(worker.getIncarnation(), lastJoinMillis);
     listeners.forEach(listener -> listener.onWorkerAdded(worker));
     version++;

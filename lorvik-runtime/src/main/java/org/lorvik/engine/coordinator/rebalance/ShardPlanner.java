@@ -28,6 +28,7 @@ import org.lorvik.engine.placement.PartitionSizes;
 import org.lorvik.engine.placement.Placement;
 import org.lorvik.engine.placement.RecoveryModel;
 import org.lorvik.engine.placement.RecoveryPlanner;
+import org.lorvik.engine.placement.StealDiscount;
 import org.lorvik.engine.placement.WorkerCapacity;
 import org.lorvik.engine.program.InstanceHeap;
 import org.lorvik.engine.proto.ProgramHeap;
@@ -76,6 +77,7 @@ public final class ShardPlanner {
   private final CheckpointTrigger storageTrigger;
   private final PartitionSizes sizes;
   private final List<WorkerInfo> workers;
+  private final double[] stealFractions;
   // The indexes of the workers that only their entry in the blocklist keeps from new work.
   private final List<Integer> blockedWorkers = new ArrayList<>();
   private final List<WorkerInfo> workersLackingHeap = new ArrayList<>();
@@ -97,6 +99,11 @@ public final class ShardPlanner {
     this.storageTrigger = storageTrigger;
     this.sizes = memory.getPartitionSizes();
     this.workers = membership.getLiveWorkers(job.getReplicated());
+    this.stealFractions =
+        workers.stream()
+            .mapToLong(WorkerInfo::getIncarnation)
+            .mapToDouble(membership::getStealFraction)
+            .toArray();
     Set<WorkerInfo> usableWorkers = new HashSet<>(membership.getUsableWorkers(job.getReplicated()));
     double[] speeds = workerSpeeds.estimateSpeeds(workers);
     for (WorkerInfo worker : workers) {
@@ -148,8 +155,11 @@ public final class ShardPlanner {
     }
     RecoveryModel model = createModel(kept);
     boolean usesIdleWorkers = shouldIdleWorkersAdopt(kept, unplaced);
+    // A recovery is short, so only a placement of all partitions anticipates steal time.
     return OvercommitSearch.findPlan(
-            usesIdleWorkers ? capacities : slowColdWorkers(model, kept, unplaced),
+            kept.isEmpty()
+                ? discountFirstShares()
+                : usesIdleWorkers ? capacities : slowColdWorkers(model, kept, unplaced),
             memory.getJobBytes(),
             limited ->
                 placeRuns(
@@ -159,6 +169,17 @@ public final class ShardPlanner {
                     restoresAll,
                     usesIdleWorkers))
         .orElseGet(() -> new Plan(List.of(), 0, describeFailure(unplaced, kept), lacksDiskSpace()));
+  }
+
+  /** A share that is small by its discount does not make its owner a joining worker. */
+  private List<WorkerCapacity> discountFirstShares() {
+    List<WorkerCapacity> discounted = StealDiscount.discountSpeeds(capacities, stealFractions);
+    for (int index = 0; index < workers.size(); index++) {
+      if (discounted.get(index).speed() < capacities.get(index).speed()) {
+        workerSpeeds.markEstablished(workers.get(index).getIncarnation());
+      }
+    }
+    return discounted;
   }
 
   /** Places {@code laggingShards} again, also on idle workers. */
@@ -368,7 +389,9 @@ public final class ShardPlanner {
         isDrain
             ? OvercommitSearch.findPlan(capacities, memory.getJobBytes(), planner)
             : OvercommitSearch.findOptionalPlan(
-                limitSharedWorkers(), memory.getJobBytes(), planner);
+                StealDiscount.discountSpeeds(limitSharedWorkers(), stealFractions),
+                memory.getJobBytes(),
+                planner);
     return plan.filter(runs -> !runs.equals(current));
   }
 
@@ -442,7 +465,7 @@ public final class ShardPlanner {
   /** Returns the capacities with each idle worker's speed reduced by its cold start. */
   private List<WorkerCapacity> slowColdWorkers(
       RecoveryModel model, List<Placement> kept, List<Placement> unplaced) {
-    if (kept.isEmpty() || !prefersAdopters() || workerSpeeds.getSuperstepMillis() == 0) {
+    if (!prefersAdopters() || workerSpeeds.getSuperstepMillis() == 0) {
       return capacities;
     }
     Set<Integer> owners = collectOwners(kept);

@@ -65,6 +65,11 @@ public final class WorkerSpeeds {
         });
   }
 
+  /** Counts a worker's share in the next epoch as complete, however small it is. */
+  void markEstablished(long incarnation) {
+    establishedOwners.add(incarnation);
+  }
+
   boolean isEstablished(long incarnation) {
     return establishedOwners.contains(incarnation);
   }
