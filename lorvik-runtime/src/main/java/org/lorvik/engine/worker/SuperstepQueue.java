@@ -30,13 +30,12 @@ final class SuperstepQueue {
   private final EpochSteps steps;
   private final SuspendedSupersteps suspended;
   private final IndexClient indexes;
+  private final BusyMeter busyMeter;
   private final long minSuperstepMillis;
   private final Queue<SuperstepRun> runs = new ArrayDeque<>();
   private @Nullable SuperstepRun lastRun;
   // The run whose computation waits for a lookup.
   private @Nullable SuperstepRun waitingRun;
-  private long runStartMillis;
-  private long startBusyNanos;
 
   SuperstepQueue(
       JobChannel channel,
@@ -49,6 +48,7 @@ final class SuperstepQueue {
       EpochSteps steps,
       SuspendedSupersteps suspended,
       IndexClient indexes,
+      BusyMeter busyMeter,
       long minSuperstepMillis) {
     this.channel = channel;
     this.executor = executor;
@@ -60,6 +60,7 @@ final class SuperstepQueue {
     this.steps = steps;
     this.suspended = suspended;
     this.indexes = indexes;
+    this.busyMeter = busyMeter;
     this.minSuperstepMillis = minSuperstepMillis;
   }
 
@@ -88,8 +89,7 @@ final class SuperstepQueue {
       return;
     }
     if (first.markStarted()) {
-      runStartMillis = channel.getScheduler().getMonotonicMillis();
-      startBusyNanos = steps.getBusyNanos();
+      busyMeter.startSuperstep();
     }
     if (first.isDelivered() && first.getOwnTargets().isEmpty()) {
       runs.remove();
@@ -116,7 +116,8 @@ final class SuperstepQueue {
         work,
         report -> {
           if (report.getReportsCount() == run.getOwnTargets().size()) {
-            steps.delayAction(runStartMillis + minSuperstepMillis, () -> reportSuperstep(report));
+            steps.delayAction(
+                busyMeter.getStartMillis() + minSuperstepMillis, () -> reportSuperstep(report));
           } else if (steps.isClosed()) {
             executor.runCleanup(run::closeNextOutput);
           } else {
@@ -152,8 +153,8 @@ final class SuperstepQueue {
   }
 
   private void reportSuperstep(Progress.Builder report) {
-    double busyMillis = (steps.getBusyNanos() - startBusyNanos) / 1e6;
-    report.setBusyMs(busyMillis).setLogPressure(logWriter.getPressure());
+    busyMeter.addMeasurements(report);
+    report.setLogPressure(logWriter.getPressure());
     onReport.accept(report);
     steps.sendMessage(WorkerMessage.newBuilder().setSuperstepDone(report));
   }

@@ -357,6 +357,7 @@ final class WorkerJob {
         channel,
         resources.storage(),
         resources.bufferManager(),
+        resources.cpuMonitor(),
         shards,
         executor,
         logWriter,

@@ -233,7 +233,10 @@ public final class WorkerProcess implements AutoCloseable {
                 heap -> InstanceHeap.fitsFreeHeap(heap, info),
                 (spec, jobStorage) ->
                     ProgramClass.load(spec, jobStorage, directory, EventThread::haltProcess),
-                new StealMeter(Path.of("/proc/stat"))::measureStealPercent));
+                new CpuMeter(
+                    Path.of("/proc/stat"),
+                    ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                        ::getProcessCpuTime)));
     bufferManager.setReserveListener(
         shortage -> eventThread.execute(() -> worker.reportReserveUse(shortage)));
     eventThread.execute(worker::start);

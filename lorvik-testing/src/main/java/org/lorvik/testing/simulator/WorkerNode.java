@@ -134,7 +134,7 @@ final class WorkerNode implements WorkerNetwork {
                 () -> {},
                 _ -> !isHeapFull,
                 ProgramClass::load,
-                () -> stealPercent));
+                new SimulatedCpuMonitor(process, () -> stealPercent)));
     worker.start();
     scheduleConnection();
   }

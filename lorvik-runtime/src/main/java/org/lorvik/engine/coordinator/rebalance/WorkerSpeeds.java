@@ -46,6 +46,7 @@ public final class WorkerSpeeds {
   private double recentMillis;
   private double maxBusyMillis;
   private boolean isDelayed;
+  private boolean wasSuperstepDense;
 
   public WorkerSpeeds(HostSpeeds hostSpeeds) {
     this.deviations = new SpeedDeviations(hostSpeeds);
@@ -119,7 +120,8 @@ public final class WorkerSpeeds {
    */
   public void addSuperstepTime(double millis, double activeFraction) {
     boolean isSample = !isDelayed && maxBusyMillis >= MIN_SAMPLE_MILLIS;
-    if (isSample && activeFraction < MIN_ACTIVE_FRACTION) {
+    wasSuperstepDense = activeFraction >= MIN_ACTIVE_FRACTION;
+    if (isSample && !wasSuperstepDense) {
       deviations.stopMeasuringHosts();
     }
     if (!isDelayed || superstepTimes.weight == 0) {
@@ -130,6 +132,11 @@ public final class WorkerSpeeds {
     history.endSuperstep(millis, !isDelayed);
     maxBusyMillis = 0;
     isDelayed = false;
+  }
+
+  /** Returns whether the last measured superstep computed most of the vertices. */
+  public boolean wasSuperstepDense() {
+    return wasSuperstepDense;
   }
 
   /** Records how long the first placement took to load. */

@@ -1,0 +1,95 @@
+package org.lorvik.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lorvik.testing.simulator.EventQueue.MILLISECOND;
+import static org.lorvik.testing.simulator.EventQueue.SECOND;
+import static org.lorvik.testing.simulator.SecondFaultTest.runWhen;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.lorvik.engine.coordinator.Coordinator;
+
+/** Steal time that only the machine's counters show, since every worker computes equally fast. */
+class StealTimeTest {
+  private static final Workload WORKLOAD =
+      new Workload(Workload.Program.PAGERANK, Workload.MEDIUM_GRAPH);
+  // The last worker is alone on its host.
+  private static final int WORKER_COUNT = 5;
+  private static final int SUPERSTEP_MILLIS = 2000;
+  private static final long VERTEX_DURATION = 5 * MILLISECOND;
+  private static final int NO_CHECKPOINT = 100;
+
+  @ParameterizedTest
+  @CsvSource({"0, 2, 5", "50, 1, 1"})
+  void recentStealTimeReducesFirstShare(int stealPercent, long minCount, long maxCount) {
+    List<Long> partitionCounts = new ArrayList<>();
+    Cluster result =
+        runJob(
+            cluster -> {
+              cluster.submissionTimes.put(0, 60 * SECOND);
+              cluster.queue.scheduleEvent(
+                  2 * SECOND, () -> getWorker(cluster, 4).stealPercent = stealPercent);
+              runWhen(
+                  cluster,
+                  status -> status.getSuperstep() == 1,
+                  () -> {
+                    partitionCounts.add(countPartitions(cluster, 4));
+                    getWorker(cluster, 4).stealPercent = 0;
+                  });
+            });
+
+    assertThat(partitionCounts.getFirst()).isBetween(minCount, maxCount);
+    assertThat(result.eventCounts).doesNotContainKey("move");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, true", "0, false"})
+  void machineTimeRelievesOnlyWorkerWithOwnHost(int host, boolean expectsMove) {
+    Cluster result =
+        runJob(
+            cluster ->
+                runWhen(
+                    cluster,
+                    status -> status.getSuperstep() == 1,
+                    () -> getWorker(cluster, host).stealPercent = 95));
+
+    assertThat(result.eventCounts.containsKey("move")).isEqualTo(expectsMove);
+  }
+
+  private static WorkerNode getWorker(Cluster cluster, int host) {
+    return cluster.workers.stream().filter(worker -> worker.host == host).findAny().orElseThrow();
+  }
+
+  private static long countPartitions(Cluster cluster, int host) {
+    Coordinator leader = Objects.requireNonNull(cluster.log.findLeader()).coordinator;
+    return leader
+        .getJobStatus(leader.listJobs().getFirst().getId())
+        .orElseThrow()
+        .getPartitionsList()
+        .stream()
+        .filter(partition -> partition.getWorker().equals(getWorker(cluster, host).getId()))
+        .count();
+  }
+
+  private static Cluster runJob(Consumer<Cluster> script) {
+    var job =
+        Scenario.JobPlan.createDefault(WORKLOAD, NO_CHECKPOINT)
+            .withMinWorkers(WORKER_COUNT)
+            .withMinSuperstepMillis(SUPERSTEP_MILLIS);
+    Cluster result =
+        Simulation.runScenario(
+            new EventQueue(0, false),
+            Scenario.createWithoutFaults(WORKER_COUNT, MILLISECOND, Scenario.AMPLE_LOG_BYTES, job),
+            cluster -> {
+              cluster.submitsInOrder = true;
+              cluster.paceSupersteps(_ -> VERTEX_DURATION, 200 * SECOND);
+              script.accept(cluster);
+            });
+    assertThat(result.eventCounts).containsKey("COMPLETED");
+    return result;
+  }
+}
