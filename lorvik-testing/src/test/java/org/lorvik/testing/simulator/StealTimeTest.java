@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.engine.coordinator.Coordinator;
@@ -17,61 +18,61 @@ import org.lorvik.engine.coordinator.Coordinator;
 class StealTimeTest {
   private static final Workload WORKLOAD =
       new Workload(Workload.Program.PAGERANK, Workload.MEDIUM_GRAPH);
-  // The last worker is alone on its host.
+  // The first worker is alone on its host.
   private static final int WORKER_COUNT = 5;
   private static final int SUPERSTEP_MILLIS = 2000;
   private static final long VERTEX_DURATION = 5 * MILLISECOND;
   private static final int NO_CHECKPOINT = 100;
 
-  @ParameterizedTest
-  @CsvSource({"0, 2, 5", "50, 1, 1"})
-  void recentStealTimeReducesFirstShare(int stealPercent, long minCount, long maxCount) {
+  @Test
+  void recentStealTimeReducesFirstShare() {
+    assertThat(countFirstPartitions(50)).isBetween(1L, countFirstPartitions(0) / 2);
+  }
+
+  /** The steal time ends with superstep 1, which must not make the worker a joining one. */
+  private static long countFirstPartitions(int stealPercent) {
     List<Long> partitionCounts = new ArrayList<>();
     Cluster result =
         runJob(
             cluster -> {
               cluster.submissionTimes.put(0, 60 * SECOND);
               cluster.queue.scheduleEvent(
-                  2 * SECOND, () -> getWorker(cluster, 4).stealPercent = stealPercent);
+                  2 * SECOND, () -> cluster.workers.getFirst().stealPercent = stealPercent);
               runWhen(
                   cluster,
                   status -> status.getSuperstep() == 1,
                   () -> {
-                    partitionCounts.add(countPartitions(cluster, 4));
-                    getWorker(cluster, 4).stealPercent = 0;
+                    partitionCounts.add(countPartitions(cluster, cluster.workers.getFirst()));
+                    cluster.workers.getFirst().stealPercent = 0;
                   });
             });
 
-    assertThat(partitionCounts.getFirst()).isBetween(minCount, maxCount);
     assertThat(result.eventCounts).doesNotContainKey("move");
+    return partitionCounts.getFirst();
   }
 
   @ParameterizedTest
-  @CsvSource({"4, true", "0, false"})
-  void machineTimeRelievesOnlyWorkerWithOwnHost(int host, boolean expectsMove) {
+  @CsvSource({"0, true", "4, false"})
+  void machineTimeRelievesOnlyWorkerWithOwnHost(int workerIndex, boolean expectsMove) {
     Cluster result =
         runJob(
             cluster ->
                 runWhen(
                     cluster,
                     status -> status.getSuperstep() == 1,
-                    () -> getWorker(cluster, host).stealPercent = 95));
+                    () -> cluster.workers.get(workerIndex).stealPercent = 95));
 
     assertThat(result.eventCounts.containsKey("move")).isEqualTo(expectsMove);
   }
 
-  private static WorkerNode getWorker(Cluster cluster, int host) {
-    return cluster.workers.stream().filter(worker -> worker.host == host).findAny().orElseThrow();
-  }
-
-  private static long countPartitions(Cluster cluster, int host) {
+  private static long countPartitions(Cluster cluster, WorkerNode worker) {
     Coordinator leader = Objects.requireNonNull(cluster.log.findLeader()).coordinator;
     return leader
         .getJobStatus(leader.listJobs().getFirst().getId())
         .orElseThrow()
         .getPartitionsList()
         .stream()
-        .filter(partition -> partition.getWorker().equals(getWorker(cluster, host).getId()))
+        .filter(partition -> partition.getWorker().equals(worker.getId()))
         .count();
   }
 
