@@ -61,6 +61,12 @@ public final class RecoveryPlanner {
     return distributor.distributeRuns(computeShares(workers, candidates.length, 0));
   }
 
+  /** Spreads all partitions of a job likewise, near the workers whose tasks wrote them. */
+  public Optional<List<Placement>> scatterNearWriters(int[] taskWorkers) {
+    double[] shares = computeShares(workers, candidates.length, 0);
+    return distributor.distributeRuns(shares, WriterOrder.orderWorkers(sizes, shares, taskWorkers));
+  }
+
   /** Gives the partitions to the least busy worker, as far as its memory allows. */
   public Optional<List<Placement>> placeOnOneWorker() {
     return distributor.distributeRuns(computeShares(workers, Math.min(1, candidates.length), 0));

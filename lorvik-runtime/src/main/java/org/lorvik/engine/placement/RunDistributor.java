@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Cuts runs of partitions into contiguous pieces for workers, within the workers' memory. */
 final class RunDistributor {
@@ -65,21 +66,24 @@ final class RunDistributor {
 
   /** Gives each worker about its share of the cost. Returns nothing if the memory is too small. */
   Optional<List<Placement>> distributeRuns(double[] shares) {
+    return distributeRuns(shares, IntStream.range(0, shares.length).toArray());
+  }
+
+  /** The same for the workers in {@code order}, which is a permutation of their indexes. */
+  Optional<List<Placement>> distributeRuns(double[] shares, int[] order) {
     long[] usedBytes = keptLoads.memoryBytes.clone();
     double remainingCost = totalCost;
     double remainingShare = 0;
     for (double share : shares) {
       remainingShare += share;
     }
-    int lastWorker = shares.length - 1;
-    while (lastWorker > 0 && shares[lastWorker] == 0) {
-      lastWorker--;
-    }
+    int lastWorker =
+        Arrays.stream(order).filter(worker -> shares[worker] != 0).reduce(0, (_, worker) -> worker);
     List<Placement> runs = new ArrayList<>();
     int next = 0;
     // The first pass follows the shares. The second puts what is left wherever memory is free.
     for (boolean followsShares : new boolean[] {true, false}) {
-      for (int worker = 0; worker < shares.length; worker++) {
+      for (int worker : order) {
         if (!workers.get(worker).acceptsWork() || (followsShares && shares[worker] == 0)) {
           continue;
         }

@@ -288,7 +288,14 @@ public final class ShardPlanner {
         switch (kept.isEmpty()
             ? RecoveryStrategy.EVEN_SCATTER
             : job.getRun().getRecoveryStrategy()) {
-          case EVEN_SCATTER -> planner.scatterEvenly();
+          case EVEN_SCATTER ->
+              job.getShards().isEmpty()
+                  ? planner.scatterNearWriters(
+                      memory.getWriters().stream()
+                          .mapToInt(
+                              writer -> workerIndexes.getOrDefault(writer, Placement.NO_WORKER))
+                          .toArray())
+                  : planner.scatterEvenly();
           case ONE_REPLACEMENT -> planner.placeOnOneWorker();
           // Every worker redoes its partitions anyway, so only the balance afterwards matters.
           case GLOBAL_ROLLBACK -> planner.minimizeLostTime(balanceModel);

@@ -46,6 +46,7 @@ public final class JobMemory {
   // The workers whose shortage has outlasted an epoch, and which have only healthy shards.
   // Each has the shards that it owned at its report, since a move of any of them may suffice.
   private final Map<WorkerInfo, List<ShardAssignment>> releasingWorkers = new LinkedHashMap<>();
+  private List<Long> writers = List.of();
   private boolean hasHadShortage;
   private boolean hasOtherJobsTasks;
   private @Nullable PartitionCosts partitionCosts;
@@ -64,6 +65,15 @@ public final class JobMemory {
       partitionCosts = new PartitionCosts(job.getGraph());
     }
     return partitionCosts;
+  }
+
+  /** Returns the incarnation that ran each task of the last stage, and so has its partitions. */
+  public List<Long> getWriters() {
+    return writers;
+  }
+
+  public void setWriters(List<Long> incarnations) {
+    writers = incarnations;
   }
 
   public PartitionSizes getPartitionSizes() {

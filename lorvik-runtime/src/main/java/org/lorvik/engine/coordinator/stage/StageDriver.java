@@ -366,6 +366,7 @@ public final class StageDriver {
 
   private void followFinalPlan(StagePlan plan) {
     if (plan.hasGraph()) {
+      memory.setWriters(results.listHolders());
       job.proposeCommand(Command.newBuilder().setSetGraph(plan.getGraph()), this::deleteRuns);
     } else {
       job.decideOutcome(JobState.COMPLETED, "", plan.getOutput());

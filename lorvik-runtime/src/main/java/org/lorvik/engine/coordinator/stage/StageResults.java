@@ -21,6 +21,11 @@ final class StageResults {
     return outputsByTask.values().stream().map(TaskOutput::getResult).toList();
   }
 
+  /** Returns the incarnation that has each task's files, in task order. */
+  List<Long> listHolders() {
+    return outputsByTask.values().stream().map(TaskOutput::getHolder).toList();
+  }
+
   void addResult(TaskOutput output) {
     outputsByTask.put(output.getTaskIndex(), output);
   }
