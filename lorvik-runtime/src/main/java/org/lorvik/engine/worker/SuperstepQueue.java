@@ -30,12 +30,13 @@ final class SuperstepQueue {
   private final EpochSteps steps;
   private final SuspendedSupersteps suspended;
   private final IndexClient indexes;
-  private final BusyMeter busyMeter;
   private final long minSuperstepMillis;
   private final Queue<SuperstepRun> runs = new ArrayDeque<>();
   private @Nullable SuperstepRun lastRun;
   // The run whose computation waits for a lookup.
   private @Nullable SuperstepRun waitingRun;
+  private long runStartMillis;
+  private long startBusyNanos;
 
   SuperstepQueue(
       JobChannel channel,
@@ -48,7 +49,6 @@ final class SuperstepQueue {
       EpochSteps steps,
       SuspendedSupersteps suspended,
       IndexClient indexes,
-      BusyMeter busyMeter,
       long minSuperstepMillis) {
     this.channel = channel;
     this.executor = executor;
@@ -60,7 +60,6 @@ final class SuperstepQueue {
     this.steps = steps;
     this.suspended = suspended;
     this.indexes = indexes;
-    this.busyMeter = busyMeter;
     this.minSuperstepMillis = minSuperstepMillis;
   }
 
@@ -89,7 +88,8 @@ final class SuperstepQueue {
       return;
     }
     if (first.markStarted()) {
-      busyMeter.startSuperstep();
+      runStartMillis = channel.getScheduler().getMonotonicMillis();
+      startBusyNanos = steps.getBusyNanos();
     }
     if (first.isDelivered() && first.getOwnTargets().isEmpty()) {
       runs.remove();
@@ -116,8 +116,7 @@ final class SuperstepQueue {
         work,
         report -> {
           if (report.getReportsCount() == run.getOwnTargets().size()) {
-            steps.delayAction(
-                busyMeter.getStartMillis() + minSuperstepMillis, () -> reportSuperstep(report));
+            steps.delayAction(runStartMillis + minSuperstepMillis, () -> reportSuperstep(report));
           } else if (steps.isClosed()) {
             executor.runCleanup(run::closeNextOutput);
           } else {
@@ -153,8 +152,8 @@ final class SuperstepQueue {
   }
 
   private void reportSuperstep(Progress.Builder report) {
-    busyMeter.addMeasurements(report);
-    report.setLogPressure(logWriter.getPressure());
+    double busyMillis = (steps.getBusyNanos() - startBusyNanos) / 1e6;
+    report.setBusyMs(busyMillis).setLogPressure(logWriter.getPressure());
     onReport.accept(report);
     steps.sendMessage(WorkerMessage.newBuilder().setSuperstepDone(report));
   }

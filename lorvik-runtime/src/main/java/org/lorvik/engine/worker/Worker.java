@@ -398,7 +398,7 @@ public final class Worker implements WorkerEvents {
                 SpillMeter.createMetrics(resources.bufferManager())
                     .setLogBytes(jobs.getLogBytes())
                     .setComputeMs(job == null ? 0 : job.getLastBusyMillis())
-                    .setStealPercent(resources.cpuMonitor().measureStealPercent())
+                    .setStealPercent(resources.stealPercent().getAsInt())
                     .setRejectedFrameCount(fence.getRejectedFrameCount()))
             .build());
     releaseIdleMemory();

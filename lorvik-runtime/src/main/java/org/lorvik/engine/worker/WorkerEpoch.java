@@ -25,7 +25,6 @@ import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.WorkerMessage;
-import org.lorvik.engine.protocol.CpuMonitor;
 import org.lorvik.engine.protocol.Frame;
 import org.lorvik.engine.shard.ShardLoad;
 import org.lorvik.engine.shard.ShardSet;
@@ -45,7 +44,6 @@ final class WorkerEpoch {
       JobChannel channel,
       Storage storage,
       BufferManager bufferManager,
-      CpuMonitor cpuMonitor,
       ShardSet shardSet,
       ShardExecutor executor,
       LogWriter logWriter,
@@ -128,7 +126,6 @@ final class WorkerEpoch {
             steps,
             suspended,
             indexClient,
-            new BusyMeter(job.channel().getScheduler(), steps, job.cpuMonitor()),
             configuration.getRun().getMinSuperstepMs());
     this.uploader =
         new CheckpointUploader(

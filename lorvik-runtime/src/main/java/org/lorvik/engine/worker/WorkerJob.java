@@ -357,7 +357,6 @@ final class WorkerJob {
         channel,
         resources.storage(),
         resources.bufferManager(),
-        resources.cpuMonitor(),
         shards,
         executor,
         logWriter,

@@ -1,5 +1,6 @@
 package org.lorvik.engine.worker;
 
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.job.StageRunner;
@@ -7,7 +8,6 @@ import org.lorvik.engine.log.LogDisk;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.program.ProgramClass;
 import org.lorvik.engine.proto.ProgramHeap;
-import org.lorvik.engine.protocol.CpuMonitor;
 import org.lorvik.engine.protocol.IoMonitor;
 import org.lorvik.engine.protocol.ShuffleDisk;
 import org.lorvik.storage.Storage;
@@ -25,7 +25,7 @@ public record WorkerResources(
     Runnable garbageCollector,
     Predicate<ProgramHeap> fitsFreeHeap,
     ProgramClass.Loader programLoader,
-    CpuMonitor cpuMonitor) {
+    IntSupplier stealPercent) {
   WorkerResources withStorage(Storage newStorage) {
     return new WorkerResources(
         newStorage,
@@ -39,7 +39,7 @@ public record WorkerResources(
         garbageCollector,
         fitsFreeHeap,
         programLoader,
-        cpuMonitor);
+        stealPercent);
   }
 
   void deleteUnusedLogFiles() {

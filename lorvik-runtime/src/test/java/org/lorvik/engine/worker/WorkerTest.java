@@ -11,7 +11,6 @@ import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.RunTask;
 import org.lorvik.engine.proto.Welcome;
 import org.lorvik.engine.proto.WorkerInfo;
-import org.lorvik.engine.protocol.CpuMonitor;
 import org.lorvik.engine.protocol.IoMonitor;
 import org.lorvik.engine.protocol.ProductVersion;
 import org.lorvik.engine.protocol.Scheduler;
@@ -37,17 +36,7 @@ class WorkerTest {
               () -> calls.add("gc"),
               null,
               null,
-              new CpuMonitor() {
-                @Override
-                public int measureStealPercent() {
-                  return 0;
-                }
-
-                @Override
-                public double measureOccupiedMillis() {
-                  return 0;
-                }
-              }));
+              () -> 0));
 
   @Test
   void collectsGarbageOnceAfterJob() {

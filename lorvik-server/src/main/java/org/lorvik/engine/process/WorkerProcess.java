@@ -233,10 +233,7 @@ public final class WorkerProcess implements AutoCloseable {
                 heap -> InstanceHeap.fitsFreeHeap(heap, info),
                 (spec, jobStorage) ->
                     ProgramClass.load(spec, jobStorage, directory, EventThread::haltProcess),
-                new CpuMeter(
-                    Path.of("/proc/stat"),
-                    ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
-                        ::getProcessCpuTime)));
+                new StealMeter(Path.of("/proc/stat"))::measureStealPercent));
     bufferManager.setReserveListener(
         shortage -> eventThread.execute(() -> worker.reportReserveUse(shortage)));
     eventThread.execute(worker::start);

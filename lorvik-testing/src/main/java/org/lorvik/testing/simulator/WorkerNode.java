@@ -134,7 +134,7 @@ final class WorkerNode implements WorkerNetwork {
                 () -> {},
                 _ -> !isHeapFull,
                 ProgramClass::load,
-                new SimulatedCpuMonitor(process, () -> stealPercent)));
+                () -> stealPercent));
     worker.start();
     scheduleConnection();
   }

@@ -10,15 +10,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.engine.coordinator.Coordinator;
 
-/** Steal time that only the machine's counters show, since every worker computes equally fast. */
+/** Steal time that only the heartbeats show, since every worker computes equally fast. */
 class StealTimeTest {
   private static final Workload WORKLOAD =
       new Workload(Workload.Program.PAGERANK, Workload.MEDIUM_GRAPH);
-  // The first worker is alone on its host.
   private static final int WORKER_COUNT = 5;
   private static final int SUPERSTEP_MILLIS = 2000;
   private static final long VERTEX_DURATION = 5 * MILLISECOND;
@@ -51,18 +48,17 @@ class StealTimeTest {
     return partitionCounts.getFirst();
   }
 
-  @ParameterizedTest
-  @CsvSource({"0, true", "4, false"})
-  void machineTimeRelievesOnlyWorkerWithOwnHost(int workerIndex, boolean expectsMove) {
+  @Test
+  void stealTimeWithoutSlowerSuperstepsMovesNothing() {
     Cluster result =
         runJob(
             cluster ->
                 runWhen(
                     cluster,
                     status -> status.getSuperstep() == 1,
-                    () -> cluster.workers.get(workerIndex).stealPercent = 95));
+                    () -> cluster.workers.getFirst().stealPercent = 95));
 
-    assertThat(result.eventCounts.containsKey("move")).isEqualTo(expectsMove);
+    assertThat(result.eventCounts).doesNotContainKey("move");
   }
 
   private static long countPartitions(Cluster cluster, WorkerNode worker) {

@@ -76,18 +76,13 @@ public final class EpochOwners {
   /** Learns an owner's speed and its partitions' costs from a normal superstep. */
   void addMeasurements(WorkerInfo owner, Progress progress) {
     double cost = costs.getOrDefault(owner.getIncarnation(), 0.0);
-    int hostThreadCount = threadCountsByHost.getOrDefault(owner.getHost(), 0);
-    // A machine's time does not show which of its workers is slow, nor where a frontier is.
-    double busyMillis =
-        hostThreadCount == owner.getThreadCount() && workerSpeeds.wasSuperstepDense()
-            ? Math.max(progress.getBusyMs(), progress.getMachineMs())
-            : progress.getBusyMs();
-    workerSpeeds.addBusyTime(owner.getIncarnation(), cost, busyMillis);
+    workerSpeeds.addBusyTime(owner.getIncarnation(), cost, progress.getBusyMs());
     // On an oversubscribed host, a time mostly measures the wait for a core.
-    if (hostThreadCount > MAX_THREADS_PER_CORE * owner.getCoreCount()) {
+    if (threadCountsByHost.getOrDefault(owner.getHost(), 0)
+        > MAX_THREADS_PER_CORE * owner.getCoreCount()) {
       return;
     }
-    workerSpeeds.addSpeedSample(owner, cost, busyMillis);
+    workerSpeeds.addSpeedSample(owner, cost, progress.getBusyMs());
     Map<Integer, List<Integer>> microsByFirstPartition = new HashMap<>();
     for (ShardReport report : progress.getReportsList()) {
       microsByFirstPartition.put(

@@ -46,7 +46,6 @@ public final class WorkerSpeeds {
   private double recentMillis;
   private double maxBusyMillis;
   private boolean isDelayed;
-  private boolean wasSuperstepDense;
 
   public WorkerSpeeds(HostSpeeds hostSpeeds) {
     this.deviations = new SpeedDeviations(hostSpeeds);
@@ -120,8 +119,7 @@ public final class WorkerSpeeds {
    */
   public void addSuperstepTime(double millis, double activeFraction) {
     boolean isSample = !isDelayed && maxBusyMillis >= MIN_SAMPLE_MILLIS;
-    wasSuperstepDense = activeFraction >= MIN_ACTIVE_FRACTION;
-    if (isSample && !wasSuperstepDense) {
+    if (isSample && activeFraction < MIN_ACTIVE_FRACTION) {
       deviations.stopMeasuringHosts();
     }
     if (!isDelayed || superstepTimes.weight == 0) {
@@ -132,11 +130,6 @@ public final class WorkerSpeeds {
     history.endSuperstep(millis, !isDelayed);
     maxBusyMillis = 0;
     isDelayed = false;
-  }
-
-  /** Returns whether the last measured superstep computed most of the vertices. */
-  public boolean wasSuperstepDense() {
-    return wasSuperstepDense;
   }
 
   /** Records how long the first placement took to load. */
