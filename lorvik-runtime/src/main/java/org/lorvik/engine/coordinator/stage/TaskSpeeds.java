@@ -15,6 +15,8 @@ public final class TaskSpeeds {
   // Shorter tasks mostly measure the latency of storage.
   private static final long MIN_TASK_MILLIS = 300;
   private static final int MIN_TASK_COUNT = 2;
+  // A task also waits for other machines, so its duration understates a difference in speed.
+  private static final double DURATION_EXPONENT = 1.25;
 
   private final SpeedDeviations deviations;
   private final Map<WorkerInfo, DoubleSummaryStatistics> logMillisByWorker = new LinkedHashMap<>();
@@ -33,7 +35,8 @@ public final class TaskSpeeds {
     boolean isRepresentative = true;
     for (Map.Entry<WorkerInfo, DoubleSummaryStatistics> entry : logMillisByWorker.entrySet()) {
       double millis = Math.exp(entry.getValue().getAverage());
-      deviations.addSpeed(entry.getKey(), entry.getKey().getThreadCount() / millis);
+      deviations.addSpeed(
+          entry.getKey(), entry.getKey().getThreadCount() / Math.pow(millis, DURATION_EXPONENT));
       isRepresentative &= millis >= MIN_TASK_MILLIS;
     }
     long taskCount =

@@ -92,7 +92,7 @@ class WorkerSpeedsTest {
     assertThat(
             hostSpeeds.predictRelativeSpeed(fastWorker)
                 / hostSpeeds.predictRelativeSpeed(slowWorker))
-        .isBetween(1.6, 2.0);
+        .isCloseTo(2, within(0.05));
   }
 
   @Test
