@@ -1,6 +1,8 @@
 package org.lorvik.engine.shard;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.ExportRequest;
@@ -21,9 +23,14 @@ final class CheckpointKeyframes implements KeyframePolicy {
   }
 
   @Override
-  public boolean sendsKeyframe(int superstep, List<ShardAssignment> targets) {
-    // A restored shard has a new id. Every other target has consumed the previous outboxes.
-    return superstep == snapshotSuperstep && !targets.equals(lastTargets);
+  public Set<Integer> selectKeyframeTargets(int superstep, List<ShardAssignment> targets) {
+    Set<Integer> targetIds = new HashSet<>();
+    if (superstep == snapshotSuperstep) {
+      // A restored shard has a new id. Every other target has consumed the previous outboxes.
+      targets.forEach(target -> targetIds.add(target.getId()));
+      lastTargets.forEach(target -> targetIds.remove(target.getId()));
+    }
+    return targetIds;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.lorvik.engine.shard;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.ExportRequest;
@@ -15,8 +16,8 @@ interface KeyframePolicy {
   KeyframePolicy ALWAYS =
       new KeyframePolicy() {
         @Override
-        public boolean sendsKeyframe(int superstep, List<ShardAssignment> targets) {
-          return true;
+        public Set<Integer> selectKeyframeTargets(int superstep, List<ShardAssignment> targets) {
+          return Set.of();
         }
 
         @Override
@@ -25,7 +26,8 @@ interface KeyframePolicy {
         }
       };
 
-  boolean sendsKeyframe(int superstep, List<ShardAssignment> targets);
+  /** Returns the ids of the {@code targets} that may lack the values of {@code superstep - 1}. */
+  Set<Integer> selectKeyframeTargets(int superstep, List<ShardAssignment> targets);
 
   boolean logsKeyframe(int superstep);
 

@@ -118,7 +118,7 @@ public final class ShardLoad implements AutoCloseable {
               new ExportRequest(
                   sources,
                   states.getSuperstep(),
-                  /* sendsKeyframe= */ true,
+                  /* keyframeTargetIds= */ Set.of(),
                   /* logsKeyframe= */ true,
                   Delivery.createWithoutTargets(denseChannels),
                   segment));

@@ -101,7 +101,7 @@ final class ShardSender implements AutoCloseable {
     return new ExportRequest(
         partitions,
         superstep,
-        keyframes.sendsKeyframe(superstep, delivery.targets()),
+        keyframes.selectKeyframeTargets(superstep, delivery.targets()),
         keyframes.logsKeyframe(superstep),
         delivery,
         segment);

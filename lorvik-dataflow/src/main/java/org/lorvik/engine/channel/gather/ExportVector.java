@@ -18,9 +18,9 @@ import org.lorvik.engine.proto.ShardAssignment;
  * One shard's export slots on one channel. Each partition's slots are taken from its outbox or read
  * from the log, and then packed into every subscriber's payload while they are in the CPU cache.
  *
- * <p>An always-dense channel holds differences from the previous superstep, which every target
- * either has consumed or, having just been restored, does not need: the first superstep of a shard
- * and the log of a checkpoint's superstep hold whole values.
+ * <p>An always-dense channel holds differences from the previous superstep, which every target has
+ * consumed unless it has just been restored. Such a target gets whole values, and so do the log of
+ * a checkpoint's superstep and every target of a shard's first superstep.
  */
 final class ExportVector implements AutoCloseable {
   /** A slot's latest value, and its packed copy that waits for the log's disk. */
@@ -104,7 +104,7 @@ final class ExportVector implements AutoCloseable {
                 context,
                 subscribers,
                 codec,
-                type,
+                _ -> type,
                 transfers,
                 getFirstSlot(start),
                 getFirstSlot(end));
@@ -117,6 +117,7 @@ final class ExportVector implements AutoCloseable {
               long key = type.getEntryKey(index, channel.getIndex());
               long column = segment.readEntry(key, context.scratches[threadIndex]);
               sender.appendPartition(
+                  type,
                   getFirstSlot(index),
                   getSlotCount(index),
                   codec.decodeEntry(threadIndex, type, column, getSlotCount(index)));
@@ -199,14 +200,18 @@ final class ExportVector implements AutoCloseable {
     private final TransferSender transfers;
     private final Chunk.Type sentType;
     private final Chunk.Type loggedType;
+    private final boolean needsSecondColumn;
 
     private Export(ExportRequest request, List<Subscriber> subscribers, TransferSender transfers) {
       this.request = request;
       this.subscribers = subscribers;
       this.transfers = transfers;
       boolean hasPrevious = keepsValues && request.superstep() - 1 == encodedSuperstep;
-      this.sentType = hasPrevious && !request.sendsKeyframe() ? differenceType : Chunk.Type.VALUES;
+      this.sentType = hasPrevious ? differenceType : Chunk.Type.VALUES;
       this.loggedType = request.logsKeyframe() ? Chunk.Type.VALUES : sentType;
+      this.needsSecondColumn =
+          loggedType != sentType
+              || subscribers.stream().anyMatch(each -> getType(each) != sentType);
     }
 
     @Override
@@ -238,7 +243,13 @@ final class ExportVector implements AutoCloseable {
     @Override
     public RangeSender openRange(int start, int end) {
       return new RangeSender(
-          context, subscribers, codec, sentType, transfers, getFirstSlot(start), getFirstSlot(end));
+          context,
+          subscribers,
+          codec,
+          this::getType,
+          transfers,
+          getFirstSlot(start),
+          getFirstSlot(end));
     }
 
     @Override
@@ -252,6 +263,7 @@ final class ExportVector implements AutoCloseable {
         long history = pinLatestValues(index);
         Consumer<NativeBuffer> log = openLog(index);
         sender.appendPartition(
+            sentType,
             getFirstSlot(index),
             count,
             codec.encodeOutbox(
@@ -261,10 +273,21 @@ final class ExportVector implements AutoCloseable {
                 sentType,
                 history,
                 loggedType == sentType ? log : null));
-        if (log != null && loggedType != sentType) {
-          codec.logHistory(threadIndex, count, history, log);
+        if (needsSecondColumn) {
+          sender.appendPartition(
+              Chunk.Type.VALUES,
+              getFirstSlot(index),
+              count,
+              codec.encodeHistory(
+                  threadIndex, count, history, loggedType == sentType ? null : log));
         }
       }
+    }
+
+    private Chunk.Type getType(Subscriber subscriber) {
+      return request.keyframeTargetIds().contains(subscriber.shard().getId())
+          ? Chunk.Type.VALUES
+          : sentType;
     }
 
     /** A smaller copy of the entry waits for the disk, and the next partition reuses its buffer. */

@@ -3,6 +3,7 @@ package org.lorvik.engine.channel.gather;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.lorvik.engine.exchange.Chunk;
 import org.lorvik.engine.exchange.ExchangeContext;
 import org.lorvik.engine.exchange.TransferSender;
@@ -31,7 +32,7 @@ final class RangeSender implements AutoCloseable {
       ExchangeContext context,
       List<Subscriber> subscribers,
       SlotCodec codec,
-      Chunk.Type type,
+      Function<Subscriber, Chunk.Type> getType,
       TransferSender transfers,
       int startSlot,
       int endSlot) {
@@ -52,6 +53,7 @@ final class RangeSender implements AutoCloseable {
     try {
       for (int index = 0; index < writers.length; index++) {
 
+        Chunk.Type type = getType.apply(subscribers.get(index));
         writers[index] =
             new SlotWriter(
                 subscribers.get(index),
@@ -82,11 +84,13 @@ final class RangeSender implements AutoCloseable {
     return false;
   }
 
-  /** Appends a {@link SlotCodec} column of {@code count} slots. */
-  void appendPartition(int firstSlot, int count, long source) {
+  /** Appends a {@link SlotCodec} column of {@code count} slots to the payloads of {@code type}. */
+  void appendPartition(Chunk.Type type, int firstSlot, int count, long source) {
     if (!transfers.isAbandoned()) {
       for (SlotWriter writer : writers) {
-        writer.appendValues(firstSlot, firstSlot + count, source, context.bufferManager);
+        if (writer.getType() == type) {
+          writer.appendValues(firstSlot, firstSlot + count, source, context.bufferManager);
+        }
       }
     }
   }

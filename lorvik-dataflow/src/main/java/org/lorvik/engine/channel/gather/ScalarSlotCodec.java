@@ -66,9 +66,11 @@ final class ScalarSlotCodec implements SlotCodec {
   }
 
   @Override
-  public void logHistory(int threadIndex, int slotCount, long history, Consumer<NativeBuffer> log) {
+  public long encodeHistory(
+      int threadIndex, int slotCount, long history, @Nullable Consumer<NativeBuffer> log) {
     long target = context.secondScratches[threadIndex].reserveLongs(slotCount);
     writeColumn(Chunk.Type.VALUES, history, slotCount, history, target, log);
+    return target;
   }
 
   @Override

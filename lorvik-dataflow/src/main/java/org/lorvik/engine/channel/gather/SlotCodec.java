@@ -32,8 +32,9 @@ public interface SlotCodec {
       long history,
       @Nullable Consumer<NativeBuffer> log);
 
-  /** Passes the history to {@code log} as an entry of type {@code VALUES}. */
-  void logHistory(int threadIndex, int slotCount, long history, Consumer<NativeBuffer> log);
+  /** Like {@link #encodeOutbox} with the type {@code VALUES}, for the values in the history. */
+  long encodeHistory(
+      int threadIndex, int slotCount, long history, @Nullable Consumer<NativeBuffer> log);
 
   /** Returns the column of a log entry, which is in the thread's first scratch buffer. */
   long decodeEntry(int threadIndex, Chunk.Type type, long entry, int slotCount);

@@ -69,6 +69,10 @@ final class SlotWriter implements AutoCloseable {
     finishAccess();
   }
 
+  Chunk.Type getType() {
+    return type;
+  }
+
   boolean needsSlotBelow(int slot) {
     return writtenCount < count && unwrittenSlot - slot < 0;
   }

@@ -61,10 +61,12 @@ final class VectorSlotCodec implements SlotCodec {
   }
 
   @Override
-  public void logHistory(int threadIndex, int slotCount, long history, Consumer<NativeBuffer> log) {
+  public long encodeHistory(
+      int threadIndex, int slotCount, long history, @Nullable Consumer<NativeBuffer> log) {
     long column = reserveColumn(threadIndex, slotCount);
     NativeMemory.copyBytes(history, column, (long) slotCount * Long.BYTES);
     writeColumn(column, slotCount, Chunk.Type.VALUES, /* history= */ 0, log);
+    return column;
   }
 
   @Override
