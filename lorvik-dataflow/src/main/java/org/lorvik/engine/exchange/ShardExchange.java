@@ -63,6 +63,11 @@ public final class ShardExchange implements AutoCloseable {
     exchanges.forEach(ChannelExchange::resetState);
   }
 
+  /** Makes the next outboxes hold whole values for all targets, and in the log. */
+  public void clearExportHistory() {
+    slotExchanges.forEach(SlotExchange::clearExportHistory);
+  }
+
   /** Frees the received slot values after the job's last superstep. */
   public void discardInboxes() {
     slotExchanges.forEach(SlotExchange::discardInbox);

@@ -27,6 +27,9 @@ public interface SlotExchange {
   /** Sends the slots in {@code segment}, if the channel is dense. */
   void replaySlots(LogSegment segment, Delivery delivery, TransferSender transfers);
 
+  /** Makes the next export hold whole values. */
+  void clearExportHistory();
+
   /** Frees the received values after the job's last superstep. */
   void discardInbox();
 }

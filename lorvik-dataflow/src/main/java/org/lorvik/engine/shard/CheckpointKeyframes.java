@@ -1,5 +1,6 @@
 package org.lorvik.engine.shard;
 
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +17,8 @@ final class CheckpointKeyframes implements KeyframePolicy {
   private int snapshotSuperstep = -1;
   private boolean isLastSegmentKeyframe;
   private long lastDenseChannels;
-  private List<ShardAssignment> lastTargets = List.of();
+  // The targets of the previous outboxes, by shard id.
+  private final BitSet lastTargetIds = new BitSet();
 
   CheckpointKeyframes(RunSpec run) {
     this.run = run;
@@ -28,7 +30,7 @@ final class CheckpointKeyframes implements KeyframePolicy {
     if (superstep == snapshotSuperstep) {
       // A restored shard has a new id. Every other target has consumed the previous outboxes.
       targets.forEach(target -> targetIds.add(target.getId()));
-      lastTargets.forEach(target -> targetIds.remove(target.getId()));
+      targetIds.removeIf(lastTargetIds::get);
     }
     return targetIds;
   }
@@ -44,12 +46,19 @@ final class CheckpointKeyframes implements KeyframePolicy {
   public void recordDelivery(ExportRequest request) {
     isLastSegmentKeyframe = request.logsKeyframe();
     lastDenseChannels = request.delivery().denseChannels();
-    lastTargets = request.delivery().targets();
+    lastTargetIds.clear();
+    request.delivery().targets().forEach(target -> lastTargetIds.set(target.getId()));
   }
 
   @Override
   public void recordSnapshot(int superstep) {
     snapshotSuperstep = superstep;
+  }
+
+  @Override
+  public void recordHandover(int superstep, int firstNewShardId) {
+    recordSnapshot(superstep);
+    lastTargetIds.set(0, firstNewShardId);
   }
 
   @Override

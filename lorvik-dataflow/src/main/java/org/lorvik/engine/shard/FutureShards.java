@@ -27,7 +27,8 @@ import org.lorvik.engine.proto.ShardAssignment;
  * the old owners drop the partitions once the move has committed. See journal/precopy.md.
  */
 public final class FutureShards {
-  private record History(MessageLog log, NavigableMap<Integer, Long> digests) {}
+  /** Each shard that existed before the move has an id below {@code firstNewShardId}. */
+  record History(MessageLog log, NavigableMap<Integer, Long> digests, int firstNewShardId) {}
 
   private final Map<Integer, Shard> shards;
   private final ShardResources resources;
@@ -110,7 +111,7 @@ public final class FutureShards {
     History history = Objects.requireNonNull(historiesById.remove(shardId));
     // The shard's first delivery logs its current outboxes.
     releaseSegments(history, shard.getStateSuperstep());
-    shard.inheritHistory(history.log, history.digests);
+    shard.inheritHistory(history);
   }
 
   private void addSuperstep(
@@ -121,7 +122,8 @@ public final class FutureShards {
     Map<Integer, Partition> ownPartitions = findPartitions(range, superstep);
     History history =
         historiesById.computeIfAbsent(
-            shard.getId(), id -> new History(new MessageLog(id), new TreeMap<>()));
+            shard.getId(),
+            id -> new History(new MessageLog(id), new TreeMap<>(), findFirstNewShardId(round)));
     long digest =
         range
             .streamPartitions()
@@ -140,9 +142,18 @@ public final class FutureShards {
     if (!round.getIsFinal()) {
       LogSegment segment = history.log.addSegment(superstep);
       Objects.requireNonNull(load, "the shard has no preload")
-          .logOutboxes(ownPartitions, states, round.getDenseChannels(), segment);
+          .logOutboxes(
+              ownPartitions,
+              states,
+              round.getDenseChannels(),
+              superstep == round.getFirstSuperstep(),
+              segment);
       resources.logSink().appendSegment(segment);
     }
+  }
+
+  private static int findFirstNewShardId(CopyStates round) {
+    return round.getShardsList().stream().mapToInt(ShardAssignment::getId).min().orElseThrow();
   }
 
   private void releaseSegments(History history, int firstSuperstep) {

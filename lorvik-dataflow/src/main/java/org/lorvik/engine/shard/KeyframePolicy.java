@@ -38,6 +38,12 @@ interface KeyframePolicy {
   default void recordSnapshot(int superstep) {}
 
   /**
+   * Called if a move has created this shard after {@code superstep}, which all shards with an id
+   * below {@code firstNewShardId} have computed.
+   */
+  default void recordHandover(int superstep, int firstNewShardId) {}
+
+  /**
    * Returns a delivery that logs the last outboxes again, or null if they are logged as a keyframe.
    */
   default @Nullable Delivery planRelogging() {

@@ -2,7 +2,6 @@ package org.lorvik.engine.shard;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -21,7 +20,6 @@ import org.lorvik.engine.exchange.IndexLookup;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.exchange.ShardExchange;
 import org.lorvik.engine.graph.PartitionRange;
-import org.lorvik.engine.log.MessageLog;
 import org.lorvik.engine.memory.OptionalAllocations;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
@@ -73,18 +71,20 @@ final class Shard implements AutoCloseable {
   }
 
   /** Takes the log and the digests of the supersteps that its partitions ran in other shards. */
-  void inheritHistory(MessageLog log, Map<Integer, Long> digests) {
-    sender.inheritLog(log);
-    digests.forEach(
-        (superstep, digest) ->
-            reports.put(
-                superstep,
-                ShardReport.newBuilder()
-                    .setShard(assignment.getId())
-                    .setSuperstep(superstep)
-                    .setDigest(digest)
-                    .setHasOutbox(true)
-                    .build()));
+  void inheritHistory(FutureShards.History history) {
+    sender.inheritLog(history.log(), completedSuperstep, history.firstNewShardId());
+    history
+        .digests()
+        .forEach(
+            (superstep, digest) ->
+                reports.put(
+                    superstep,
+                    ShardReport.newBuilder()
+                        .setShard(assignment.getId())
+                        .setSuperstep(superstep)
+                        .setDigest(digest)
+                        .setHasOutbox(true)
+                        .build()));
   }
 
   /** Becomes a new shard with the same range, without loading the topology again. */

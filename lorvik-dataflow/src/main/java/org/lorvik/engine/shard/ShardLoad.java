@@ -97,13 +97,14 @@ public final class ShardLoad implements AutoCloseable {
   }
 
   /**
-   * Logs a keyframe of the outboxes in {@code ownPartitions}, by id, and of the others in {@code
-   * states}. Keeps neither.
+   * Logs the outboxes in {@code ownPartitions}, by id, and the others in {@code states}. Keeps only
+   * their exported values, which the next superstep's differences refer to.
    */
   void logOutboxes(
       Map<Integer, Partition> ownPartitions,
       StateSource states,
       long denseChannels,
+      boolean logsKeyframe,
       LogSegment segment) {
     Partition[] sources = new Partition[assignment.getPartitionCount()];
     try {
@@ -119,7 +120,7 @@ public final class ShardLoad implements AutoCloseable {
                   sources,
                   states.getSuperstep(),
                   /* keyframeTargetIds= */ Set.of(),
-                  /* logsKeyframe= */ true,
+                  logsKeyframe,
                   Delivery.createWithoutTargets(denseChannels),
                   segment));
     } finally {

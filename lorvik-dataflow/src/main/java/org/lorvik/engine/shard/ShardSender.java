@@ -17,6 +17,9 @@ final class ShardSender implements AutoCloseable {
   private final LogSink logSink;
   private final MessageLog log;
   private final KeyframePolicy keyframes;
+  // Until then, the exchange may hold the values of an abandoned pre-copy or of a rolled back
+  // shard.
+  private boolean ownsExportHistory;
   private long networkBytes;
   private long logBytes;
 
@@ -83,8 +86,11 @@ final class ShardSender implements AutoCloseable {
     }
   }
 
-  void inheritLog(MessageLog earlierLog) {
+  /** Continues the log of a pre-copy, whose states were handed over after {@code superstep}. */
+  void inheritLog(MessageLog earlierLog, int superstep, int firstNewShardId) {
     log.takeSegments(earlierLog);
+    ownsExportHistory = log.hasSegment(superstep - 1);
+    keyframes.recordHandover(superstep, firstNewShardId);
   }
 
   void releaseLog(int checkpointSuperstep) {
@@ -97,6 +103,10 @@ final class ShardSender implements AutoCloseable {
   }
 
   private ExportRequest createRequest(int superstep, Delivery delivery) {
+    if (!ownsExportHistory) {
+      exchange.clearExportHistory();
+      ownsExportHistory = true;
+    }
     LogSegment segment = !context.keepsLog ? null : log.addSegment(superstep);
     return new ExportRequest(
         partitions,

@@ -70,6 +70,10 @@ public class GatherExchange extends DirectExchange implements SlotExchange {
   public final void resetState() {
     super.resetState();
     inbox.clearHistory();
+  }
+
+  @Override
+  public final void clearExportHistory() {
     exportVector.clearHistory();
   }
 
