@@ -24,6 +24,7 @@ import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.WorkerInfo;
 import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.Frame;
 
 /** The processes, network, log and storage of one simulation, and its observed membership. */
 final class Cluster {
@@ -86,6 +87,9 @@ final class Cluster {
 
   /** Runs before a worker sends a message to the leader. */
   BiConsumer<WorkerNode, WorkerMessage> messageListener = (_, _) -> {};
+
+  /** Runs before a worker receives a frame, with the frame's payload. */
+  BiConsumer<Frame, byte[]> frameListener = (_, _) -> {};
 
   /** Runs at the start of each task of a stage, with the stage's name. It may throw. */
   Consumer<String> taskListener = _ -> {};

@@ -455,6 +455,7 @@ final class WorkerNode implements WorkerNetwork {
     NativeBuffer payload = bufferManager.acquireBuffer(content.length);
     payload.getSegment().copyFrom(MemorySegment.ofArray(content));
     receivedBlocks.addFrame(frame);
+    cluster.frameListener.accept(frame, content);
     worker.onFrame(frame.withPayload(payload.sealContent()));
     if (frame.kind() == Frame.Kind.RELAY_BATCH) {
       cluster.countEvent("relayed frame");
