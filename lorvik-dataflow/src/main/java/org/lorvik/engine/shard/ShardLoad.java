@@ -97,13 +97,14 @@ public final class ShardLoad implements AutoCloseable {
   }
 
   /**
-   * Logs a keyframe of the outboxes in {@code ownPartitions}, by id, and of the others in {@code
-   * states}. Keeps neither.
+   * Logs the outboxes in {@code ownPartitions}, by id, and the others in {@code states}. Keeps only
+   * their exported values, which the next superstep's differences refer to.
    */
   void logOutboxes(
       Map<Integer, Partition> ownPartitions,
       StateSource states,
       long denseChannels,
+      boolean logsKeyframe,
       LogSegment segment) {
     Partition[] sources = new Partition[assignment.getPartitionCount()];
     try {
@@ -118,8 +119,8 @@ public final class ShardLoad implements AutoCloseable {
               new ExportRequest(
                   sources,
                   states.getSuperstep(),
-                  /* sendsKeyframe= */ true,
-                  /* logsKeyframe= */ true,
+                  /* keyframeTargetIds= */ Set.of(),
+                  logsKeyframe,
                   Delivery.createWithoutTargets(denseChannels),
                   segment));
     } finally {

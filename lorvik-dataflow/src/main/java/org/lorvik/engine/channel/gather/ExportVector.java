@@ -18,9 +18,9 @@ import org.lorvik.engine.proto.ShardAssignment;
  * One shard's export slots on one channel. Each partition's slots are taken from its outbox or read
  * from the log, and then packed into every subscriber's payload while they are in the CPU cache.
  *
- * <p>An always-dense channel holds differences from the previous superstep, which every target
- * either has consumed or, having just been restored, does not need: the first superstep of a shard
- * and the log of a checkpoint's superstep hold whole values.
+ * <p>An always-dense channel holds differences from the previous superstep, which every target has
+ * consumed unless it has just been restored. Such a target gets whole values, and so do the log of
+ * a checkpoint's superstep and every target of a shard's first superstep.
  */
 final class ExportVector implements AutoCloseable {
   /** A slot's latest value, and its packed copy that waits for the log's disk. */
@@ -205,18 +205,23 @@ final class ExportVector implements AutoCloseable {
     private final ExportPredictor.@Nullable Pass prediction;
     private final Chunk.Type sentType;
     private final Chunk.Type loggedType;
+    private final boolean needsSecondColumn;
 
     private Export(ExportRequest request, List<Subscriber> subscribers, TransferSender transfers) {
       this.request = request;
       this.subscribers = subscribers;
       this.transfers = transfers;
       boolean hasPrevious = keepsValues && request.superstep() - 1 == encodedSuperstep;
-      this.sentType = hasPrevious && !request.sendsKeyframe() ? differenceType : Chunk.Type.VALUES;
+      this.sentType = hasPrevious ? differenceType : Chunk.Type.VALUES;
       this.loggedType = request.logsKeyframe() ? Chunk.Type.VALUES : sentType;
       this.prediction =
           sentType == Chunk.Type.DIFFERENCES
               ? predictor.startPass(request.superstep(), subscribers)
               : null;
+      this.needsSecondColumn =
+          loggedType != sentType
+              || (sentType != Chunk.Type.VALUES
+                  && subscribers.stream().anyMatch(each -> getType(each) == Chunk.Type.VALUES));
     }
 
     @Override
@@ -287,13 +292,21 @@ final class ExportVector implements AutoCloseable {
           prediction.convertColumn(index, column);
           sender.appendPartition(Chunk.Type.RESIDUALS, getFirstSlot(index), count, column);
         }
-        if (log != null && loggedType != sentType) {
-          codec.logHistory(threadIndex, count, history, log);
+        if (needsSecondColumn) {
+          sender.appendPartition(
+              Chunk.Type.VALUES,
+              getFirstSlot(index),
+              count,
+              codec.encodeHistory(
+                  threadIndex, count, history, loggedType == sentType ? null : log));
         }
       }
     }
 
     private Chunk.Type getType(Subscriber subscriber) {
+      if (request.keyframeTargetIds().contains(subscriber.shard().getId())) {
+        return Chunk.Type.VALUES;
+      }
       return prediction != null && prediction.sendsResiduals(subscriber)
           ? Chunk.Type.RESIDUALS
           : sentType;
