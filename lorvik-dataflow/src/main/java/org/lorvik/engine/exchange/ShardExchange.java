@@ -63,6 +63,11 @@ public final class ShardExchange implements AutoCloseable {
     exchanges.forEach(ChannelExchange::resetState);
   }
 
+  /** Makes the next outboxes hold whole values for all targets, and in the log. */
+  public void clearExportHistory() {
+    slotExchanges.forEach(SlotExchange::clearExportHistory);
+  }
+
   /** Frees the received slot values after the job's last superstep. */
   public void discardInboxes() {
     slotExchanges.forEach(SlotExchange::discardInbox);
@@ -74,6 +79,9 @@ public final class ShardExchange implements AutoCloseable {
 
   /** Tells each of {@code sources} which of its export slots this shard reads. */
   public void sendSubscriptions(List<ShardAssignment> sources, PayloadSink sink) {
+    if (sink.prefersCompression()) {
+      slotExchanges.forEach(SlotExchange::requestResiduals);
+    }
     TransferSender transfers = new TransferSender(context, shard, sink);
     for (ShardAssignment source : transfers.rotateTargets(sources)) {
       transfers.addTransfer(

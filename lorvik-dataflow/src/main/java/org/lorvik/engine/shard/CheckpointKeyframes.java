@@ -1,6 +1,9 @@
 package org.lorvik.engine.shard;
 
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.ExportRequest;
@@ -14,16 +17,22 @@ final class CheckpointKeyframes implements KeyframePolicy {
   private int snapshotSuperstep = -1;
   private boolean isLastSegmentKeyframe;
   private long lastDenseChannels;
-  private List<ShardAssignment> lastTargets = List.of();
+  // The targets of the previous outboxes, by shard id.
+  private final BitSet lastTargetIds = new BitSet();
 
   CheckpointKeyframes(RunSpec run) {
     this.run = run;
   }
 
   @Override
-  public boolean sendsKeyframe(int superstep, List<ShardAssignment> targets) {
-    // A restored shard has a new id. Every other target has consumed the previous outboxes.
-    return superstep == snapshotSuperstep && !targets.equals(lastTargets);
+  public Set<Integer> selectKeyframeTargets(int superstep, List<ShardAssignment> targets) {
+    Set<Integer> targetIds = new HashSet<>();
+    if (superstep == snapshotSuperstep) {
+      // A restored shard has a new id. Every other target has consumed the previous outboxes.
+      targets.forEach(target -> targetIds.add(target.getId()));
+      targetIds.removeIf(lastTargetIds::get);
+    }
+    return targetIds;
   }
 
   @Override
@@ -37,12 +46,19 @@ final class CheckpointKeyframes implements KeyframePolicy {
   public void recordDelivery(ExportRequest request) {
     isLastSegmentKeyframe = request.logsKeyframe();
     lastDenseChannels = request.delivery().denseChannels();
-    lastTargets = request.delivery().targets();
+    lastTargetIds.clear();
+    request.delivery().targets().forEach(target -> lastTargetIds.set(target.getId()));
   }
 
   @Override
   public void recordSnapshot(int superstep) {
     snapshotSuperstep = superstep;
+  }
+
+  @Override
+  public void recordHandover(int superstep, int firstNewShardId) {
+    recordSnapshot(superstep);
+    lastTargetIds.set(0, firstNewShardId);
   }
 
   @Override

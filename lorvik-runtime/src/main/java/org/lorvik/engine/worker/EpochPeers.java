@@ -96,6 +96,10 @@ final class EpochPeers {
     return Math.floorMod(ownerIndex - ownIndex, owners.size());
   }
 
+  String getOwnerHost(ShardAssignment shard) {
+    return owners.get(getOwnerIndex(shard.getId())).getHost();
+  }
+
   long getOwnerIncarnation(int shardId) {
     return owners.get(getOwnerIndex(shardId)).getIncarnation();
   }
@@ -128,10 +132,7 @@ final class EpochPeers {
   }
 
   private boolean isOnSameHost(ShardAssignment shard) {
-    return owners
-        .get(getOwnerIndex(shard.getId()))
-        .getHost()
-        .equals(owners.get(ownIndex).getHost());
+    return getOwnerHost(shard).equals(owners.get(ownIndex).getHost());
   }
 
   int getIndexOfOwner(long incarnation) {
@@ -163,6 +164,11 @@ final class EpochPeers {
   boolean allowsEarlyDelivery(boolean hasEvictedBuffers) {
     return timing == DeliveryTiming.DELIVERY_EARLY
         || (timing == DeliveryTiming.DELIVERY_AUTO && (isOnOneHost || hasEvictedBuffers));
+  }
+
+  /** A late delivery, the default between hosts, also selects their encoding on one host. */
+  boolean prefersCompression() {
+    return !isOnOneHost || timing == DeliveryTiming.DELIVERY_LATE;
   }
 
   boolean allowsAttachedBatches() {

@@ -4,6 +4,7 @@ import java.util.Objects;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
+import org.lorvik.engine.preparation.sort.BufferGrowth;
 
 /** An off-heap array of int64. */
 final class LongArray implements AutoCloseable {
@@ -43,10 +44,9 @@ final class LongArray implements AutoCloseable {
   void reserveLength(int minLength, int maxLength) {
     if (minLength > length) {
       int newLength =
-          Math.clamp(
-              (maxLength == Integer.MAX_VALUE ? 2L : 16L) * length,
-              minLength,
-              Math.max(minLength, maxLength));
+          maxLength == Integer.MAX_VALUE
+              ? Math.clamp(2L * length, minLength, maxLength)
+              : (int) BufferGrowth.chooseCapacity(minLength, maxLength);
       NativeBuffer newBuffer = buffer.getManager().allocateBuffer((long) newLength * Long.BYTES);
       NativeMemory.copyBytes(address, newBuffer.getAddress(), (long) length * Long.BYTES);
       buffer.close();
@@ -100,10 +100,15 @@ final class LongArray implements AutoCloseable {
     }
   }
 
-  /** Replaces each of the first {@code count} indexes in {@code column} by its element. */
-  void gatherValues(long[] column, int count) {
-    for (int index = 0; index < count; index++) {
-      column[index] = getValue((int) column[index]);
+  /**
+   * Sets {@code values[start, end)} to the elements at those {@code indexes}. Cache misses overlap
+   * only in a loop without other work.
+   */
+  void gatherValues(int[] indexes, long[] values, int start, int end) {
+    long base = address;
+    int limit = length;
+    for (int index = start; index < end; index++) {
+      values[index] = NativeMemory.getLong(base, Objects.checkIndex(indexes[index], limit));
     }
   }
 

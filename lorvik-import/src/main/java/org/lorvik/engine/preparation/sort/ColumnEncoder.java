@@ -20,6 +20,7 @@ final class ColumnEncoder {
   private final RowDeltas deltas = new RowDeltas();
   private final RepeatedValues repetitions = new RepeatedValues();
   private final boolean predictsValues;
+  private int repetitionSkipCount = SKIPPED_FRAME_COUNT;
   private int remainingSkipCount;
   private int remainingRowSkipCount;
   private int remainingRepetitionSkipCount;
@@ -30,6 +31,11 @@ final class ColumnEncoder {
    */
   ColumnEncoder(boolean predictsValues) {
     this.predictsValues = predictsValues;
+  }
+
+  /** Tries {@link RepeatedValues} in every frame, if the bytes cross a network. */
+  void expectRepetitions() {
+    repetitionSkipCount = predictsValues ? 0 : SKIPPED_FRAME_COUNT;
   }
 
   /** Appends the keys, once per row. */
@@ -74,14 +80,21 @@ final class ColumnEncoder {
       }
       remainingRowSkipCount = SKIPPED_FRAME_COUNT;
     }
-    if (hasWideValues(frame) && --remainingRepetitionSkipCount < 0) {
+    boolean isWide = hasWideValues(frame);
+    if (isWide && --remainingRepetitionSkipCount < 0) {
       if (repetitions.tryAppendValues(frame.values, frame.count, section)) {
         remainingRepetitionSkipCount = 0;
         return;
       }
-      remainingRepetitionSkipCount = SKIPPED_FRAME_COUNT;
+      remainingRepetitionSkipCount = repetitionSkipCount;
     }
-    appendColumn(frame.values, frame.count, section);
+    if (isWide && (!predictsValues || remainingSkipCount > 0)) {
+      remainingSkipCount--;
+      appendHeader(0, 0, Long.SIZE, section);
+      appendFields(frame.values, frame.count, Long.SIZE, section);
+    } else {
+      appendColumn(frame.values, frame.count, section);
+    }
   }
 
   /** Appends the first {@code count} values of {@code column} to {@code section}. */
@@ -216,7 +229,11 @@ final class ColumnEncoder {
     int byteCount = PackedColumn.countBytes(count, bitCount);
     if (byteCount > 0) {
       long address = section.reserveBytes(byteCount);
-      BitPacking.packValues(fields, 0, count, address, 0, bitCount);
+      if (bitCount == Long.SIZE) {
+        WordSort.storeWords(fields, 0, address, 0, count);
+      } else {
+        BitPacking.packValues(fields, 0, count, address, 0, bitCount);
+      }
       section.appendReservedBytes(address + byteCount);
     }
   }

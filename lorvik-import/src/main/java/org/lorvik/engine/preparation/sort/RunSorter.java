@@ -13,10 +13,7 @@ public interface RunSorter extends BatchSink, AutoCloseable {
    * {@code memoryShare} sixteenths of the task's memory.
    */
   static RunSorter create(SortContext task, int memoryShare, RecordBatch firstBatch) {
-    return RowSorter.isSuitable(task, firstBatch)
-        ? new RowSorter(
-            task, Math.min(task.getMemoryBytes(memoryShare), RecordSorter.getUsefulBytes(task)))
-        : RecordSorter.createForShuffle(task, memoryShare);
+    return new AdaptiveRunSorter(task, memoryShare, firstBatch);
   }
 
   /** Writes the buffered records and returns every run. */

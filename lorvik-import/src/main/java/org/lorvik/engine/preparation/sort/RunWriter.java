@@ -75,7 +75,7 @@ public final class RunWriter implements BatchSink, RowSink, AutoCloseable {
   }
 
   /** Returns the most records in a frame of a run for a sort buffer of {@code memoryBytes}. */
-  static int getFrameCapacity(long memoryBytes) {
+  public static int getFrameCapacity(long memoryBytes) {
     return Math.min(
         PackedColumn.MAX_VALUE_COUNT, RecordSorter.getBlockBytes(memoryBytes) / Long.BYTES);
   }
@@ -101,6 +101,11 @@ public final class RunWriter implements BatchSink, RowSink, AutoCloseable {
       pages.add(entries.asSlice(offset, Math.min(pageBytes, entries.byteSize() - offset)));
     }
     return pages;
+  }
+
+  /** Declares that a frame without repeated values says little about the next one. */
+  public void expectRepetitions() {
+    encoders[1].expectRepetitions();
   }
 
   public SortedRun commitRun() throws IOException {
