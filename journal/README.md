@@ -14,6 +14,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [An input is one version](input-versions.md)
 - [Output files](output-files.md)
 - [Output ownership](output-ownership.md)
+- [The output's replicas, and the end of a job](output-replicas.md)
 - [Parquet input: memory and table directories](parquet-input.md)
 - [Listing and skipping partition directories](partition-listing.md)
 - [Three inputs that were silently ignored](program-inputs.md)
@@ -183,6 +184,7 @@ Each entry records one design decision: the problem, the options with their numb
 ## Measurements and history
 
 - [The cost of the bug fixes since 594b93c](correctness-cost.md)
+- [What the fixes since `950fe023` cost on one machine](cost-of-fixes.md)
 - [Earlier benchmarks](earlier-benchmarks.md)
 - [Crashes and peers on separate machines, up to release 0.1.0](earlier-scaling.md)
 - [Scaling of the earlier releases](scaling-of-earlier-releases.md)
