@@ -18,11 +18,6 @@ public final class TaskBounds {
    */
   private static final long MIN_EDGES_PER_TASK_PAIR = 1 << 14;
 
-  /** A smaller task spends too much of its time on opening runs and syncing files. */
-  private static final long MIN_EDGES_PER_BALANCED_TASK = 12_000_000;
-
-  private static final int MAX_WAVE_COUNT = 4;
-
   private TaskBounds() {}
 
   public static int chooseTaskCount(TaskContext context, long edgeCount) {
@@ -31,23 +26,10 @@ public final class TaskBounds {
     long threadCount = Math.max(1, context.clusterThreadCount());
     long usefulCount = Math.max(efficientCount, inMemoryCount);
     // Whole waves of tasks keep every thread busy; a second wave overlaps computing with fsync.
-    long waveCount =
-        Math.clamp(usefulCount / threadCount, 1, chooseMaxWaveCount(context, edgeCount));
-    long parallelCount = Math.min(usefulCount, waveCount * threadCount);
+    long parallelCount =
+        usefulCount >= 2 * threadCount ? 2 * threadCount : Math.min(usefulCount, threadCount);
     long retryCount = edgeCount / MAX_EDGES_PER_TASK;
     return Math.clamp(Math.max(parallelCount, retryCount), 1, MAX_TASK_COUNT);
-  }
-
-  /**
-   * Machines differ in speed, and further waves let the faster ones run more of a stage. Local
-   * storage means one machine. See journal/stage-scheduling.md.
-   */
-  private static int chooseMaxWaveCount(TaskContext context, long edgeCount) {
-    boolean isRemote =
-        context.storage().getRequestConcurrency(context.locations().jobDirectory()) > 1;
-    long edgesPerThread = edgeCount / Math.max(1, context.clusterThreadCount());
-    return Math.clamp(
-        edgesPerThread / MIN_EDGES_PER_BALANCED_TASK, 2, isRemote ? MAX_WAVE_COUNT : 2);
   }
 
   /** Sets bounds of tasks whose chunks one task wrote, so that one worker has their files. */
