@@ -40,6 +40,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Clustering by votes over small samples](clustering-by-samples.md)
 - [Derived graphs](derived-graphs.md)
 - [The import on 300 machines](import-at-300-machines.md)
+- [Scheduling a stage's tasks on unequal machines](stage-scheduling.md)
 
 ## Storage
 
