@@ -64,14 +64,14 @@ One run of `ff5e47c4`, which had the first forecast, the background reads, and f
 | | Before | `ff5e47c4` |
 |---|---|---|
 | read input, s | 27.7 | 23.8 |
-| The label stages, s | 30.7 | 36.4 |
+| "sample neighbors" to "order sources", s | 30.7 | 36.4 |
 | "route rows" to "build rows", s | 64.5 | 63.6 |
 | Their idle core-seconds per machine | 47 | 34 |
 | Their busy core-seconds | 82 | 94 |
 | To superstep 0, s | 134 | 131 |
 
 **No gain in wall time was shown.** The tails shrank, but twice the tasks cost more in the network's and the file server's threads, and the label stages waited for machines with up to 80% of their time stolen.
-The hosts may explain half of the added CPU time, since the label stages were also 8% busier. Four waves were reverted, and are worth timing alternately on one set of machines.
+The hosts may explain a third of the added CPU time, since the label stages were also 6% busier. "read input" took 13% less CPU time, which explains its gain. Four waves were reverted, and are worth timing alternately on one set of machines.
 The later changes, which are the weight of earlier stages, the transfer rate and the hosts' speeds, have not been timed.
 
 ## Not built
