@@ -42,6 +42,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Derived graphs](derived-graphs.md)
 - [The import on 300 machines](import-at-300-machines.md)
 - [The import's CPU time and bytes](import-cpu.md)
+- [Scheduling a stage's tasks on unequal machines](stage-scheduling.md)
 
 ## Storage
 
