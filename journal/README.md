@@ -129,6 +129,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Workers that join during a recovery share it](shared-recovery.md)
 - [The leader's bytes for an epoch](epoch-messages.md)
 - [A move must already have paid](move-evidence.md)
+- [The first placement, and what a balancer can gain](first-placement.md)
 
 ## Coordinator and failures
 

@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 
 /**
  * Gives a machine with recent steal time less than its measured speed suggests. Its steal time will
- * probably return, and then delays every worker. See journal/machine-time.md.
+ * probably return, and then delays every worker. See journal/first-placement.md.
  */
 public final class StealDiscount {
   private static final double EXPONENT = 2;

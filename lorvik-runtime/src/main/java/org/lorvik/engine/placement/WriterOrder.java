@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 /**
  * Orders the workers of a first placement so that most load the partitions that they have written,
  * from their own disks. In a fixed order, the bounds of the runs drift away from those of the
- * tasks. See journal/machine-time.md.
+ * tasks. See journal/first-placement.md.
  */
 final class WriterOrder {
   // Below this share of local partitions, another worker's run realigns the later ones.
