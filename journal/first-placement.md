@@ -29,6 +29,9 @@ A machine's running time deviates by 8%, and that persists: its correlation with
 | **Task durations count in full.** Their exponent was 0.8, and is 1. | A machine's running time still fell with its mean share in the other three jobs, with slopes of -0.25 to -0.31 in logarithms. A task also waits for other machines. | 0 to 2% of the slowest machine's time |
 | **The workers' order follows the last stage's tasks.** Each next run goes to the worker that wrote most of it. If none wrote 35%, it goes to a worker that has been skipped, or is needed last. | Tasks divide the partitions evenly, and a placement by cost and speed, so their bounds drifted apart by up to 2.3 shares. 22% of the partitions were local, and the load sent 293 MB per machine. | 68% local with that job's shares, or about 1 s of the load |
 
+Below 32 workers, the exponent falls in proportion to their number. With the full one, the fourth of four local workers reported half of its time as stolen and got 37 partitions instead of 101,
+which raised the others' shares by 13%. No cluster of that size was measured with real steal time.
+
 A recovery that keeps other shards ignores the discount, which could otherwise make it abandon the adopters that have the copies.
 A discounted first share counts as complete. Its owner would otherwise become a joiner when the steal time ends, and a join needs [no evidence](move-evidence.md).
 

@@ -3,14 +3,26 @@ package org.lorvik.engine.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 
 class StealDiscountTest {
   @Test
   void discountsOnlyStealTimeAboveTheMedian() {
-    assertThat(computeSpeeds(0, 0.18, 0.18, 0.19, 0.4, 1))
-        .containsExactly(new double[] {1, 1, 1, 1, 0.5625, 0.25}, within(1e-9));
+    double[] stealFractions =
+        DoubleStream.concat(
+                DoubleStream.of(0, 0.18, 0.19, 0.4, 1), DoubleStream.generate(() -> 0.18).limit(59))
+            .toArray();
+
+    assertThat(Arrays.copyOf(computeSpeeds(stealFractions), 5))
+        .containsExactly(new double[] {1, 1, 1, 0.5625, 0.25}, within(1e-9));
+  }
+
+  @Test
+  void discountsLessAmongFewWorkers() {
+    assertThat(computeSpeeds(0.5, 0, 0, 0)[0]).isBetween(0.8, 0.9);
   }
 
   @Test

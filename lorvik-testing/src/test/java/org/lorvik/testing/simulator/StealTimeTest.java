@@ -23,7 +23,7 @@ class StealTimeTest {
 
   @Test
   void recentStealTimeReducesFirstShare() {
-    assertThat(countFirstPartitions(50)).isBetween(1L, countFirstPartitions(0) / 2);
+    assertThat(countFirstPartitions(100)).isBetween(1L, countFirstPartitions(0) / 2);
   }
 
   /** The steal time ends with superstep 1, which must not make the worker a joining one. */
@@ -32,7 +32,7 @@ class StealTimeTest {
     Cluster result =
         runJob(
             cluster -> {
-              cluster.submissionTimes.put(0, 60 * SECOND);
+              cluster.submissionTimes.put(0, 120 * SECOND);
               cluster.queue.scheduleEvent(
                   2 * SECOND, () -> cluster.workers.getFirst().stealPercent = stealPercent);
               runWhen(

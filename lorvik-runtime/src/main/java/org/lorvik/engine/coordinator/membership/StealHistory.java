@@ -1,6 +1,8 @@
 package org.lorvik.engine.coordinator.membership;
 
-/** The steal time of one worker's machine in about the last minute. See journal/first-placement.md. */
+/**
+ * The steal time of one worker's machine in about the last minute. See journal/first-placement.md.
+ */
 final class StealHistory {
   private static final double TIME_CONSTANT_MILLIS = 40_000;
   // A sample covers only the last few seconds, also after a longer silence.
