@@ -468,7 +468,7 @@ public final class StageDriver {
       return;
     }
     RunTask template = createTaskTemplate(workers);
-    waitingTasks.assignOwners(workers);
+    waitingTasks.assignOwners(workers, speeds::predictSpeed);
     for (WorkerInfo worker : listFreeThreads(workers)) {
       waitingTasks
           .takePreferringTask(worker)

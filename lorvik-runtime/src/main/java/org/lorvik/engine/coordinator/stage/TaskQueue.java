@@ -1,14 +1,13 @@
 package org.lorvik.engine.coordinator.stage;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.lorvik.engine.proto.HostList;
 import org.lorvik.engine.proto.Stage;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -41,18 +40,21 @@ final class TaskQueue {
   }
 
   /**
-   * Divides the stage's tasks among {@code workers} by their threads, as a first placement does.
+   * Divides the stage's tasks among {@code workers} by their speeds, as a first placement does, so
+   * that its load reads local copies. See journal/load-locality.md.
    */
-  void assignOwners(List<WorkerInfo> workers) {
-    if (owners.length > 0 && owners[0] == 0) {
-      long[] threads =
-          workers.stream()
-              .flatMapToLong(
-                  worker ->
-                      LongStream.generate(worker::getIncarnation).limit(worker.getThreadCount()))
-              .toArray();
-      Arrays.setAll(
-          owners, task -> threads[(int) ((2L * task + 1) * threads.length / (2L * owners.length))]);
+  void assignOwners(List<WorkerInfo> workers, ToDoubleFunction<WorkerInfo> getSpeed) {
+    if (owners.length == 0 || owners[0] != 0) {
+      return;
+    }
+    double tasksPerSpeed = owners.length / workers.stream().mapToDouble(getSpeed).sum();
+    double end = 0;
+    int task = 0;
+    for (WorkerInfo worker : workers) {
+      end += tasksPerSpeed * getSpeed.applyAsDouble(worker);
+      for (; task + 0.5 < end; task++) {
+        owners[task] = worker.getIncarnation();
+      }
     }
   }
 

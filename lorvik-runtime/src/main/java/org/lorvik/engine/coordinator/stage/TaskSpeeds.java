@@ -16,11 +16,18 @@ public final class TaskSpeeds {
   private static final long MIN_TASK_MILLIS = 300;
   private static final int MIN_TASK_COUNT = 2;
 
+  private final HostSpeeds hostSpeeds;
   private final SpeedDeviations deviations;
   private final Map<WorkerInfo, DoubleSummaryStatistics> logMillisByWorker = new LinkedHashMap<>();
 
   public TaskSpeeds(HostSpeeds hostSpeeds) {
+    this.hostSpeeds = hostSpeeds;
     this.deviations = new SpeedDeviations(hostSpeeds);
+  }
+
+  /** Returns a number in proportion to the share that a first placement would give the worker. */
+  double predictSpeed(WorkerInfo worker) {
+    return worker.getThreadCount() * hostSpeeds.predictRelativeSpeed(worker);
   }
 
   public void addTask(WorkerInfo worker, long millis) {

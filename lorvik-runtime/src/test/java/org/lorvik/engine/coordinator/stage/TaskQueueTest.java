@@ -16,6 +16,15 @@ class TaskQueueTest {
   private final TaskQueue queue = new TaskQueue();
 
   @Test
+  void futureRangesFollowTheSpeeds() {
+    WorkerInfo fastWorker = WORKER.toBuilder().setIncarnation(11).build();
+    queue.startStage(Stage.newBuilder().setTaskCount(8).setFollowsPlacement(true).build());
+    queue.assignOwners(List.of(WORKER, fastWorker), worker -> worker.equals(WORKER) ? 0.5 : 1.5);
+
+    assertThat(queue.takePreferringTask(fastWorker)).hasValue(2);
+  }
+
+  @Test
   void taskPrefersAHostOfItsInput() {
     queue.startStage(
         Stage.newBuilder()
@@ -35,7 +44,7 @@ class TaskQueueTest {
     WorkerInfo second = first.toBuilder().setIncarnation(2).build();
     WorkerInfo third = first.toBuilder().setIncarnation(3).setThreadCount(2).build();
     queue.startStage(Stage.newBuilder().setTaskCount(8).setFollowsPlacement(true).build());
-    queue.assignOwners(List.of(first, second, third));
+    queue.assignOwners(List.of(first, second, third), WorkerInfo::getThreadCount);
 
     assertThat(queue.takePreferringTask(second)).hasValue(2);
     assertThat(queue.takePreferringTask(second)).hasValue(3);
