@@ -37,6 +37,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Importing by rows](import-by-rows.md)
 - [Clustering before the ids are numbered](clustering-by-rows.md)
 - [Keeping a partition on its worker during the import](resident-import.md)
+- [The first load and the import's local copies](load-locality.md)
 - [Clustering by votes over small samples](clustering-by-samples.md)
 - [Derived graphs](derived-graphs.md)
 - [The import on 300 machines](import-at-300-machines.md)
@@ -125,6 +126,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Failure domains](failure-domains.md)
 - [A notice is a checkpoint](notices.md)
 - [Moves by pre-copy](precopy.md)
+- [Whole values only for new shards](move-keyframes.md)
 - [A recovery that does not wait for storage](replay-shards.md)
 - [Workers that join during a recovery share it](shared-recovery.md)
 - [The leader's bytes for an epoch](epoch-messages.md)

@@ -16,7 +16,7 @@ The planner charged that wait, so under one loss a minute the replacements got n
 | Send only the outboxes | Not built. It needs a codec and a partial `Partition` for each channel kind, and would save the bytes of the values |
 | **Send the whole state at each barrier, and let the future shard log its outboxes** | Chosen. The handover is then just the last round, and the rounds compile the joiner's decoder and exporter |
 
-A future shard logs keyframes and resets its exchange after each, so no round depends on an earlier one. Partitions that stay on their worker, such as the remainder of a split shard, are read in place.
+A future shard logs keyframes and resets its exchange after each, so no round depends on an earlier one ([since changed](move-keyframes.md)). Partitions that stay on their worker, such as the remainder of a split shard, are read in place.
 A digest travels with each state, so that a later redo is still checked.
 
 ## Rules
