@@ -60,7 +60,7 @@ import org.lorvik.storage.Durability;
 /** Generates, imports and lays out graphs. Stateless. docs/stored-graphs.md lists the stages. */
 public final class GraphPreparation implements StageRunner {
   /** The version of the states and temporary files. Lorvik 0.1.0 wrote version 0. */
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
 
   private static final int MAX_INLINE_STATE_BYTES = 32 << 10;
 

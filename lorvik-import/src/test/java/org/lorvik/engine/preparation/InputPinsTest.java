@@ -107,6 +107,19 @@ class InputPinsTest {
     assertRestartFails(linked, "mem:/edges/b");
   }
 
+  /** The routed rows of format version 5 have a count after their source. */
+  @Test
+  void upgradeRepeatsAnImportOfFormatVersion5() throws IOException {
+    startJob("run");
+    Stage reading = planStage(Stage.getDefaultInstance(), List.of()).getStage();
+    PreparationState state =
+        PreparationState.parseFrom(reading.getState()).toBuilder().setFormatVersion(5).build();
+    Stage earlier = reading.toBuilder().setState(state.toByteString()).build();
+
+    assertThat(cluster.runTask(createAttempt(), earlier, 0).size()).isZero();
+    assertThat(planStage(earlier, List.of()).getStage().getName()).isEqualTo("read input");
+  }
+
   @Test
   void upgradeKeepsAnImportedGraph() throws IOException {
     startJob("run");
