@@ -294,7 +294,7 @@ final class BlockStore {
   }
 
   private void freeBlock(Block block) {
-    boolean discardsPages = hasEvictedBlocks && !evictsEagerly;
+    boolean discardsPages = (hasEvictedBlocks || freedPages.isFull()) && !evictsEagerly;
     try (var _ = lock.releaseLock()) {
       if (discardsPages && block.state == State.RESIDENT) {
         // The C allocator would keep these pages, while a load takes new ones.

@@ -8,8 +8,15 @@ package org.lorvik.engine.memory;
 final class FreedPages {
   // A release visits every free chunk, so it waits for at least this share of the limit.
   private static final int MIN_RELEASE_DIVISOR = 32;
+  // A release blocks every malloc of the process, for 0.15 s per GiB without huge pages.
+  private static final long MAX_RETAINED_BYTES = 4L << 30;
 
   private long freedBytes;
+
+  /** Returns whether a block's pages must be discarded before it is freed, until a release. */
+  boolean isFull() {
+    return freedBytes > MAX_RETAINED_BYTES;
+  }
 
   void addFreedBytes(long size) {
     freedBytes += size;
@@ -17,7 +24,8 @@ final class FreedPages {
 
   /** Returns whether the caller must run {@link NativeAllocator#releaseFreePages}. */
   boolean pollRelease(long residentBytes, long limitBytes) {
-    if (freedBytes <= Math.max(limitBytes - residentBytes, limitBytes / MIN_RELEASE_DIVISOR)) {
+    if (!isFull()
+        && freedBytes <= Math.max(limitBytes - residentBytes, limitBytes / MIN_RELEASE_DIVISOR)) {
       return false;
     }
     freedBytes = 0;

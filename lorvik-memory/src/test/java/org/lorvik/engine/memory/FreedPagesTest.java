@@ -18,6 +18,18 @@ class FreedPagesTest {
   }
 
   @Test
+  void boundsRetainedBytesBelowLargeLimit() {
+    long limitBytes = 1L << 40;
+    pages.addFreedBytes(4L << 30);
+    assertThat(pages.isFull()).isFalse();
+    assertThat(pages.pollRelease(0, limitBytes)).isFalse();
+    pages.addFreedBytes(1);
+    assertThat(pages.isFull()).isTrue();
+    assertThat(pages.pollRelease(0, limitBytes)).isTrue();
+    assertThat(pages.isFull()).isFalse();
+  }
+
+  @Test
   void batchesReleasesAtLimit() {
     pages.addFreedBytes(100);
     assertThat(pages.pollRelease(LIMIT_BYTES, LIMIT_BYTES)).isFalse();
