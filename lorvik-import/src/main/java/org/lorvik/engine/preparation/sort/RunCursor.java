@@ -2,10 +2,7 @@ package org.lorvik.engine.preparation.sort;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import org.lorvik.engine.graph.Sections;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -13,15 +10,11 @@ import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.proto.SectionKind;
 import org.lorvik.engine.proto.SortedRun;
 import org.lorvik.storage.FileRange;
+import org.lorvik.storage.Storage;
 
 /** Reads the records of a key range from one run, a window of whole blocks at a time. */
 final class RunCursor implements AutoCloseable {
-  /** A read of the blocks from {@code firstBlock} up to those of the next pending read. */
-  private record PendingRead(int firstBlock, ReadQueue.Read read) {}
-
-  private final ReadQueue reads;
-  private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
-  private final long minKey;
+  private final Storage storage;
   private final SortedRun run;
   private final int firstBlock;
   private final long[] offsets;
@@ -29,12 +22,7 @@ final class RunCursor implements AutoCloseable {
   private final int[] checksums;
   private final NativeBuffer window;
   private int nextBlock;
-  // The window has room for the blocks before windowEndBlock.
-  private int requestedEndBlock;
   private int windowEndBlock;
-  // The last key of the partition that is being read, once there is one.
-  private long readAheadKey = Long.MIN_VALUE;
-  private boolean isStarted;
   private long frameEndAddress;
   private long blockEndAddress;
   private RowBatch frame = new RowBatch(0);
@@ -43,11 +31,9 @@ final class RunCursor implements AutoCloseable {
   private int position;
   private int row;
 
-  /** Call {@link #startPartition} before any other access. The window holds at least one block. */
-  RunCursor(
-      BufferManager manager, ReadQueue reads, BlockRange blocks, long minKey, long windowBytes) {
-    this.reads = reads;
-    this.minKey = minKey;
+  /** Call {@link #seekKey} first. The window holds at least one block. */
+  RunCursor(BufferManager manager, Storage storage, BlockRange blocks, long windowBytes) {
+    this.storage = storage;
     run = blocks.run;
     firstBlock = blocks.firstBlock;
     offsets = blocks.offsets;
@@ -70,12 +56,8 @@ final class RunCursor implements AutoCloseable {
             <= window.getSize();
   }
 
-  /**
-   * Moves the unread bytes to the window's start, and returns the byte count of the blocks that
-   * {@link #requestBlocks} must add.
-   */
-  long advanceWindow() throws IOException {
-    awaitBlocks(windowEndBlock);
+  /** Moves the unread bytes to the window's start, and returns the read that must fill the rest. */
+  FileRange advanceWindow() {
     long unreadBytes = getUnreadBytes();
     long consumedBytes = frameEndAddress - window.getAddress();
     MemorySegment.copy(window.getSegment(), consumedBytes, window.getSegment(), 0, unreadBytes);
@@ -86,28 +68,10 @@ final class RunCursor implements AutoCloseable {
         && unreadBytes + offsets[windowEndBlock + 1] - startOffset <= window.getSize()) {
       windowEndBlock++;
     }
-    return offsets[windowEndBlock] - startOffset;
-  }
-
-  /**
-   * Submits one read for {@code cursors}, whose runs share requests. It has the first of {@code
-   * partCount} equal parts of the blocks that each window has yet to request.
-   */
-  static void requestBlocks(List<RunCursor> cursors, int partCount) {
-    List<RunCursor> incomplete =
-        cursors.stream().filter(each -> each.requestedEndBlock < each.windowEndBlock).toList();
-    if (incomplete.isEmpty()) {
-      return;
-    }
-    List<FileRange> ranges = new ArrayList<>();
-    for (RunCursor cursor : incomplete) {
-      ranges.add(cursor.getRange(cursor.getPartEndBlock(partCount)));
-    }
-    ReadQueue.Read read = incomplete.getFirst().reads.submitRead(ranges);
-    for (RunCursor cursor : incomplete) {
-      cursor.pendingReads.add(new PendingRead(cursor.requestedEndBlock, read));
-      cursor.requestedEndBlock = cursor.getPartEndBlock(partCount);
-    }
+    return new FileRange(
+        run.getLocation(),
+        startOffset,
+        window.getSegment().asSlice(unreadBytes, offsets[windowEndBlock] - startOffset));
   }
 
   static int compareRecords(RunCursor left, RunCursor right) {
@@ -120,13 +84,8 @@ final class RunCursor implements AutoCloseable {
         : Long.compare(left.frame.getWeight(left.position), right.frame.getWeight(right.position));
   }
 
-  /** Prepares to read up to {@code maxKey}. The first call moves to the range's first record. */
-  void startPartition(long maxKey) throws IOException {
-    readAheadKey = maxKey;
-    if (isStarted) {
-      return;
-    }
-    isStarted = true;
+  /** Moves to the first record whose key is at least {@code minKey}. */
+  void seekKey(long minKey) throws IOException {
     moveToRecord(0, 0);
     while (position < frame.count && frame.keys[row] < minKey) {
       int endRow = findEndRow(minKey - 1);
@@ -166,27 +125,6 @@ final class RunCursor implements AutoCloseable {
   @Override
   public void close() {
     window.close();
-  }
-
-  private int getPartEndBlock(int partCount) {
-    return requestedEndBlock + Math.ceilDiv(windowEndBlock - requestedEndBlock, partCount);
-  }
-
-  private FileRange getRange(int endBlock) {
-    long startOffset = offsets[requestedEndBlock];
-    long windowOffset = blockEndAddress - window.getAddress() + startOffset - offsets[nextBlock];
-    return new FileRange(
-        run.getLocation(),
-        startOffset,
-        window.getSegment().asSlice(windowOffset, offsets[endBlock] - startOffset));
-  }
-
-  /** Waits until the window has the requested blocks before {@code endBlock}. */
-  private void awaitBlocks(int endBlock) throws IOException {
-    while (!pendingReads.isEmpty() && pendingReads.element().firstBlock < endBlock) {
-      pendingReads.element().read.awaitCompletion();
-      pendingReads.remove();
-    }
   }
 
   private long getUnreadBytes() {
@@ -232,12 +170,9 @@ final class RunCursor implements AutoCloseable {
     if (nextBlock == checksums.length) {
       return false;
     }
-    if (nextBlock == windowEndBlock
-        || (reads.readsInBackground() && shouldAdvanceWindow(readAheadKey))) {
-      advanceWindow();
-      requestBlocks(List.of(this), 1);
+    if (nextBlock == windowEndBlock) {
+      BlockRange.readRanges(storage, List.of(advanceWindow()));
     }
-    awaitBlocks(nextBlock + 1);
     long length = offsets[nextBlock + 1] - offsets[nextBlock];
     Sections.verifySection(
         run.getLocation(),

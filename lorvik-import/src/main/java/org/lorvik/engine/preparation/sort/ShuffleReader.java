@@ -3,8 +3,6 @@ package org.lorvik.engine.preparation.sort;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -12,6 +10,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
 import org.lorvik.engine.proto.SortedRun;
+import org.lorvik.storage.FileRange;
 
 /** Reads consecutive key ranges, one per partition, from a set of sorted runs. */
 public final class ShuffleReader implements AutoCloseable {
@@ -22,16 +21,7 @@ public final class ShuffleReader implements AutoCloseable {
 
   private static final int MAX_RUNS_PER_REQUEST = 16;
 
-  // A reader of several partitions fills its windows in parts, and decodes one while others arrive.
-  private static final int MAX_PART_COUNT = 16;
-  private static final long MIN_PART_BYTES = 200 << 10;
-
-  /** A read for {@code cursors}, which is needed after {@code fraction} of their windows. */
-  private record Part(List<RunCursor> cursors, double fraction, int remainingCount) {}
-
   private final SortContext task;
-  private final ReadQueue reads;
-  private final int partitionCount;
   private final long[] firstKeys;
   private final List<RunCursor> cursors = new ArrayList<>();
 
@@ -57,8 +47,6 @@ public final class ShuffleReader implements AutoCloseable {
       throws IOException {
     this.task = task;
     this.firstKeys = firstKeys;
-    reads = new ReadQueue(task);
-    partitionCount = end - first;
     if (isEmpty(first, end)) {
       return;
     }
@@ -70,7 +58,7 @@ public final class ShuffleReader implements AutoCloseable {
             .toList();
     try {
       openCursors(overlappingRuns, minKey, maxKey, task.getMemoryBytes(memoryShare));
-    } catch (IOException | RuntimeException | Error exception) {
+    } catch (IOException | RuntimeException exception) {
       close();
       throw exception;
     }
@@ -99,7 +87,6 @@ public final class ShuffleReader implements AutoCloseable {
     long maxKey = getMaxKey(partition + 1);
     prefetchBlocks(maxKey);
     for (RunCursor cursor : cursors) {
-      cursor.startPartition(maxKey);
       while (cursor.hasRecordUpTo(maxKey)) {
         cursor.transferRecords(maxKey, batch);
         if (batch.count > RecordBatch.CAPACITY - PackedColumn.MAX_VALUE_COUNT) {
@@ -118,7 +105,6 @@ public final class ShuffleReader implements AutoCloseable {
     long maxKey = getMaxKey(partition + 1);
     prefetchBlocks(maxKey);
     for (RunCursor cursor : cursors) {
-      cursor.startPartition(maxKey);
       while (cursor.hasRecordUpTo(maxKey)) {
         cursor.transferRows(maxKey, rows);
         sink.addRows(rows);
@@ -129,10 +115,7 @@ public final class ShuffleReader implements AutoCloseable {
   /** Reads all remaining records in sorted order. */
   void mergeRuns(BatchSink sink) throws IOException {
     PriorityQueue<RunCursor> queue = new PriorityQueue<>(RunCursor::compareRecords);
-    for (RunCursor cursor : cursors) {
-      cursor.startPartition(Long.MAX_VALUE);
-      queue.add(cursor);
-    }
+    queue.addAll(cursors);
     for (RunCursor cursor = queue.poll(); cursor != null; cursor = queue.poll()) {
       RunCursor next = queue.peek();
       while (cursor.hasRecordUpTo(Long.MAX_VALUE)) {
@@ -148,7 +131,6 @@ public final class ShuffleReader implements AutoCloseable {
 
   @Override
   public void close() {
-    reads.close();
     cursors.forEach(RunCursor::close);
   }
 
@@ -178,43 +160,34 @@ public final class ShuffleReader implements AutoCloseable {
       cursors.add(
           new RunCursor(
               task.getBufferManager(),
-              reads,
+              task.getStorage(),
               blocks[index],
-              minKey,
               (long) (windowFraction * (double) usefulBytes[index])));
     }
     groups.forEach(group -> cursorGroups.add(group.stream().map(cursors::get).toList()));
     advanceWindows(_ -> true);
+    for (RunCursor cursor : cursors) {
+      cursor.seekKey(minKey);
+    }
   }
 
   /** Refills concurrently the windows that the records up to {@code maxKey} would exhaust. */
-  private void prefetchBlocks(long maxKey) throws IOException {
-    if (reads.readsInBackground()
+  private void prefetchBlocks(long maxKey) {
+    if (task.getRequestConcurrency() > 1
         && cursors.stream().anyMatch(cursor -> cursor.shouldAdvanceWindow(maxKey))) {
       advanceWindows(cursor -> cursor.shouldAdvanceWindow(maxKey));
     }
   }
 
-  private void advanceWindows(Predicate<RunCursor> isSelected) throws IOException {
-    int maxPartCount =
-        reads.readsInBackground() ? Math.clamp(partitionCount, 1, MAX_PART_COUNT) : 1;
-    List<Part> parts = new ArrayList<>();
-    for (List<RunCursor> group : cursorGroups) {
-      long byteCount = 0;
-      for (RunCursor cursor : group) {
-        byteCount += isSelected.test(cursor) ? cursor.advanceWindow() : 0;
-      }
-      int partCount = Math.clamp(byteCount / MIN_PART_BYTES, 1, maxPartCount);
-      for (int part = 0; part < partCount; part++) {
-        parts.add(new Part(group, (double) part / partCount, partCount - part));
-      }
-    }
-    if (reads.readsInBackground()) {
-      // The tasks must not all read from one machine first.
-      Collections.shuffle(parts);
-      parts.sort(Comparator.comparingDouble(Part::fraction));
-    }
-    parts.forEach(part -> RunCursor.requestBlocks(part.cursors, part.remainingCount));
+  private void advanceWindows(Predicate<RunCursor> isSelected) {
+    List<List<FileRange>> requests =
+        cursorGroups.stream()
+            .map(group -> group.stream().filter(isSelected).map(RunCursor::advanceWindow).toList())
+            .filter(ranges -> !ranges.isEmpty())
+            .toList();
+    task.runRequests(
+        requests.size(),
+        (_, index) -> BlockRange.readRanges(task.getStorage(), requests.get(index)));
   }
 
   /**

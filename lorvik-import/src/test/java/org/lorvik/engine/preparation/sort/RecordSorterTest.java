@@ -22,7 +22,7 @@ import org.lorvik.storage.InMemoryStorage;
 import org.lorvik.storage.Storage;
 
 class RecordSorterTest {
-  record LocalContext(Storage storage, long memoryBytes, int requestConcurrency)
+  private record LocalContext(Storage storage, long memoryBytes, int requestConcurrency)
       implements SortContext {
     @Override
     public Storage getStorage() {
