@@ -113,14 +113,8 @@ public final class GuardedStorage implements ReplicatedStorage {
 
   @Override
   public StorageOutput createFile(String location, Durability durability) throws IOException {
-    return createFile(location, durability, ReplicaHint.NONE);
-  }
-
-  @Override
-  public StorageOutput createFile(String location, Durability durability, ReplicaHint hint)
-      throws IOException {
     checkFileSystem(location);
-    StorageOutput output = storage.createFile(location, durability, hint);
+    StorageOutput output = storage.createFile(location, durability);
     return new StorageOutput() {
       @Override
       public void write(MemorySegment source) throws IOException {

@@ -29,8 +29,8 @@ public abstract class RemoteStorage implements Storage, Closeable {
       throws IOException;
 
   /** Every remote file is durable. */
-  protected abstract StorageOutput openOutput(
-      String location, Durability durability, ReplicaHint hint) throws IOException;
+  protected abstract StorageOutput openOutput(String location, Durability durability)
+      throws IOException;
 
   /** Checks that files can move between the directories, and creates the target if needed. */
   protected abstract void prepareMove(String sourceDirectory, String targetDirectory)
@@ -101,14 +101,8 @@ public abstract class RemoteStorage implements Storage, Closeable {
 
   @Override
   public final StorageOutput createFile(String location, Durability durability) throws IOException {
-    return createFile(location, durability, ReplicaHint.NONE);
-  }
-
-  @Override
-  public final StorageOutput createFile(String location, Durability durability, ReplicaHint hint)
-      throws IOException {
     return BlockingCall.startCall(BlockingCall.Operation.WRITE, location, 0)
-        .callBackend("create", () -> openOutput(location, durability, hint));
+        .callBackend("create", () -> openOutput(location, durability));
   }
 
   @Override

@@ -160,14 +160,8 @@ public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
 
   @Override
   public StorageOutput createFile(String location, Durability durability) throws IOException {
-    return createFile(location, durability, ReplicaHint.NONE);
-  }
-
-  @Override
-  public StorageOutput createFile(String location, Durability durability, ReplicaHint hint)
-      throws IOException {
     try {
-      return getBackend(location).createFile(location, durability, hint);
+      return getBackend(location).createFile(location, durability);
     } catch (IOException exception) {
       Optional<String> fence = FencedDirectories.findFence(location);
       if (location.startsWith("file:")

@@ -107,12 +107,6 @@ public interface Storage {
    */
   StorageOutput createFile(String location, Durability durability) throws IOException;
 
-  /** Like the other overload, and lets a backend on the writers' hosts follow {@code hint}. */
-  default StorageOutput createFile(String location, Durability durability, ReplicaHint hint)
-      throws IOException {
-    return createFile(location, durability);
-  }
-
   /**
    * Moves the named files durably. Idempotent, also when run concurrently: a file that is already
    * in {@code targetDirectory} and no longer in {@code sourceDirectory} is skipped.

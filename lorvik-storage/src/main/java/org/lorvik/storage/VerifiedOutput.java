@@ -21,13 +21,9 @@ public final class VerifiedOutput extends StorageOutput {
   private long size;
 
   public VerifiedOutput(Storage storage, String location) throws IOException {
-    this(storage, location, ReplicaHint.NONE);
-  }
-
-  public VerifiedOutput(Storage storage, String location, ReplicaHint hint) throws IOException {
     this.storage = storage;
     this.location = location;
-    output = storage.createFile(location, Durability.DURABLE, hint);
+    output = storage.createFile(location, Durability.DURABLE);
   }
 
   @Override

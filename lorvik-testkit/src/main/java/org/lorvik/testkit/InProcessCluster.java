@@ -114,7 +114,6 @@ final class InProcessCluster implements AutoCloseable {
             worker.startOutput(
                 command,
                 configuration.getShardsList(),
-                _ -> "localhost",
                 (_, target, _, payload) -> {
                   if (UndeliveredMessages.isTargetList(payload)) {
                     workers.get(target.getId()).checkTargets(List.of(payload));

@@ -6,6 +6,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.lorvik.engine.compute.Partition;
@@ -17,16 +20,22 @@ import org.lorvik.engine.memory.PinBatch;
 import org.lorvik.engine.program.ProgramColumns;
 import org.lorvik.engine.proto.ShardAssignment;
 
-/** Divides a worker's rows among the {@link OutputFiles}, and sends them to the files' writers. */
+/**
+ * Divides a worker's rows among the {@link OutputFiles}. A file whose first row has rank r goes to
+ * the shard with vertex index r, so each shard gets about as many rows as it has. In id order, they
+ * are mostly its own.
+ */
 final class OutputShuffle {
   private final JobContext context;
   private final OutputFiles files;
-  private final OutputPlacement placement;
+  private final NavigableMap<Long, ShardAssignment> shardsByFirstIndex = new TreeMap<>();
 
-  OutputShuffle(JobContext context, OutputFiles files, OutputPlacement placement) {
+  /** {@code shards} are all shards in partition order. */
+  OutputShuffle(JobContext context, OutputFiles files, List<ShardAssignment> shards) {
     this.context = context;
     this.files = files;
-    this.placement = placement;
+    long[] firstIndexes = context.graph.getFirstVertexIndexes();
+    shards.forEach(shard -> shardsByFirstIndex.put(firstIndexes[shard.getFirstPartition()], shard));
   }
 
   /** Passes the {@link OutputRows} payloads of all but {@code skippedFiles} to {@code sink}. */
@@ -69,7 +78,9 @@ final class OutputShuffle {
           if (skippedFiles.get(file)) {
             return;
           }
-          ShardAssignment writer = placement.findWriter(files.getFirstRank(file));
+          ShardAssignment writer =
+              Objects.requireNonNull(shardsByFirstIndex.floorEntry(files.getFirstRank(file)))
+                  .getValue();
           createPayloads(partitions, file, payload -> sink.accept(writer, payload));
         });
   }

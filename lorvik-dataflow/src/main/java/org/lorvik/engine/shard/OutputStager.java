@@ -19,6 +19,7 @@ import org.lorvik.engine.job.InterruptibleThreads;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.OutputManifest;
+import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.StagedFile;
 import org.lorvik.engine.proto.TopValue;
 import org.lorvik.engine.proto.WriteOutput;
@@ -34,7 +35,6 @@ public final class OutputStager implements AutoCloseable {
   private final JobContext.Loop storageLoop;
   private final WriteOutput command;
   private final OutputFiles files;
-  private final OutputPlacement placement;
   private final OutputWriter writer;
   private final List<Integer> ownFiles = new ArrayList<>();
   private final Map<Integer, OutputRows> incompleteFiles = new HashMap<>();
@@ -43,8 +43,7 @@ public final class OutputStager implements AutoCloseable {
   private List<TopValue> topValues = List.of();
   private boolean isClosed;
 
-  OutputStager(JobContext context, WriteOutput command, OutputPlacement placement) {
-    this.placement = placement;
+  OutputStager(JobContext context, WriteOutput command) {
     this.command = command;
     bufferManager = context.bufferManager;
     columnCount = context.schema.getColumns().getOutputColumns().size();
@@ -55,10 +54,14 @@ public final class OutputStager implements AutoCloseable {
 
   /** Keeps the rows of its own files, and sends the others to {@code sink}. */
   void distributeRows(
-      JobContext context, List<Partition> partitions, Set<Integer> ownShardIds, PayloadSink sink) {
+      JobContext context,
+      List<Partition> partitions,
+      List<ShardAssignment> shards,
+      Set<Integer> ownShardIds,
+      PayloadSink sink) {
     int sourceShard = ownShardIds.iterator().next();
     AtomicInteger nextChunkIndex = new AtomicInteger();
-    new OutputShuffle(context, files, placement)
+    new OutputShuffle(context, files, shards)
         .sendRows(
             partitions,
             BitSet.valueOf(command.getStagedFiles().toByteArray()),
@@ -109,9 +112,7 @@ public final class OutputStager implements AutoCloseable {
           for (OutputRows rows = startWrite(); rows != null; rows = startWrite()) {
             boolean isStaged = false;
             try {
-              onStaged.accept(
-                  writer.writeFile(
-                      rows, placement.createReplicaHint(files.getFirstRank(rows.file))));
+              onStaged.accept(writer.writeFile(rows));
               isStaged = true;
             } finally {
               writingThreads.removeCurrentThread();

@@ -22,7 +22,6 @@ import org.lorvik.engine.proto.TopValue;
 import org.lorvik.formats.output.OutputFormat;
 import org.lorvik.formats.output.ResultColumn;
 import org.lorvik.formats.output.ResultWriter;
-import org.lorvik.storage.ReplicaHint;
 import org.lorvik.storage.Storage;
 import org.lorvik.storage.StorageOutput;
 import org.lorvik.storage.VerifiedOutput;
@@ -67,11 +66,11 @@ final class OutputWriter {
     digitCount = Math.max(MIN_DIGIT_COUNT, Integer.toString(fileCount).length());
   }
 
-  StagedFile writeFile(OutputRows rows, ReplicaHint hint) throws IOException {
+  StagedFile writeFile(OutputRows rows) throws IOException {
     String name = getFileName(rows.file);
     acquirePermit(name);
     boolean hasPermit = true;
-    try (VerifiedOutput output = new VerifiedOutput(storage, directory + "/" + name, hint)) {
+    try (VerifiedOutput output = new VerifiedOutput(storage, directory + "/" + name)) {
       formatRows(rows, output);
       hasPermit = false;
       formattingPermits.release();

@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -293,10 +292,7 @@ public final class ShardSet implements AutoCloseable {
    * UndeliveredMessages}, to {@code sink}. The caller closes the result.
    */
   public OutputStager startOutput(
-      WriteOutput command,
-      List<ShardAssignment> allShards,
-      Function<ShardAssignment, String> hostByShard,
-      PayloadSink sink) {
+      WriteOutput command, List<ShardAssignment> allShards, PayloadSink sink) {
     shards.values().forEach(Shard::discardInboxes);
     List<Partition> partitions = listPartitions();
     AtomicInteger nextChunkIndex = new AtomicInteger();
@@ -309,13 +305,10 @@ public final class ShardSet implements AutoCloseable {
         partitions,
         allShards,
         (target, payload) -> numberingSink.sendPayload(sourceShard, target, 0, payload));
-    OutputPlacement placement =
-        new OutputPlacement(
-            Objects.requireNonNull(context).graph.getFirstVertexIndexes(), allShards, hostByShard);
-    OutputStager stager = new OutputStager(Objects.requireNonNull(context), command, placement);
+    OutputStager stager = new OutputStager(Objects.requireNonNull(context), command);
     try {
       stager.distributeRows(
-          Objects.requireNonNull(context), partitions, shards.keySet(), numberingSink);
+          Objects.requireNonNull(context), partitions, allShards, shards.keySet(), numberingSink);
       return stager;
     } catch (RuntimeException exception) {
       stager.close();

@@ -147,7 +147,6 @@ class OutputStagerTest {
       return shards.startOutput(
           WriteOutput.newBuilder().setDirectory("mem:/staging").build(),
           assignments,
-          _ -> "localhost",
           (_, _, _, payload) -> payload.close());
     }
   }

@@ -127,8 +127,7 @@ final class EpochOutput {
 
   private OutputStager sendRows(WriteOutput command) {
     try (RoundOutput output = new RoundOutput(peers, bufferManager, round)) {
-      OutputStager newStager =
-          shardSet.startOutput(command, peers.getShards(), peers::getOwnerHost, output);
+      OutputStager newStager = shardSet.startOutput(command, peers.getShards(), output);
       try {
         output.sendBatches(peers.getOwnShards());
         return newStager;

@@ -96,10 +96,6 @@ final class EpochPeers {
     return Math.floorMod(ownerIndex - ownIndex, owners.size());
   }
 
-  String getOwnerHost(ShardAssignment shard) {
-    return owners.get(getOwnerIndex(shard.getId())).getHost();
-  }
-
   long getOwnerIncarnation(int shardId) {
     return owners.get(getOwnerIndex(shardId)).getIncarnation();
   }
@@ -132,7 +128,10 @@ final class EpochPeers {
   }
 
   private boolean isOnSameHost(ShardAssignment shard) {
-    return getOwnerHost(shard).equals(owners.get(ownIndex).getHost());
+    return owners
+        .get(getOwnerIndex(shard.getId()))
+        .getHost()
+        .equals(owners.get(ownIndex).getHost());
   }
 
   int getIndexOfOwner(long incarnation) {

@@ -29,7 +29,6 @@ import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Locations;
 import org.lorvik.storage.PermanentStorageException;
 import org.lorvik.storage.RemoteStorage;
-import org.lorvik.storage.ReplicaHint;
 import org.lorvik.storage.StorageExceptions;
 import org.lorvik.storage.StorageOutput;
 
@@ -145,8 +144,7 @@ public final class ConnectorStorage extends RemoteStorage {
   }
 
   @Override
-  protected StorageOutput openOutput(String location, Durability durability, ReplicaHint hint)
-      throws IOException {
+  protected StorageOutput openOutput(String location, Durability durability) throws IOException {
     throw new PermanentStorageException(Locations.describeReadOnlyScheme(location));
   }
 

@@ -2,7 +2,6 @@ package org.lorvik.storage.hdfs;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.EnumSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -35,8 +34,7 @@ final class FilteredClient implements Closeable {
   }
 
   /** Creates a replicated file whose blocks are synced. */
-  FSDataOutputStream createFile(
-      Path path, short replicaCount, InetSocketAddress[] favoredNodes, boolean createsParents)
+  FSDataOutputStream createFile(Path path, short replicaCount, boolean createsParents)
       throws IOException {
     var stream =
         client.create(
@@ -48,8 +46,7 @@ final class FilteredClient implements Closeable {
             fileSystem.getDefaultBlockSize(path),
             /* progress= */ null,
             client.getConf().getIoBufferSize(),
-            /* checksumOpt= */ null,
-            favoredNodes);
+            /* checksumOpt= */ null);
     return fileSystem.getClient().createWrappedOutputStream(stream, null);
   }
 

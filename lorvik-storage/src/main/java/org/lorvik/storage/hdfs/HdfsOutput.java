@@ -3,9 +3,7 @@ package org.lorvik.storage.hdfs;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.OptionalInt;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileChecksum;
@@ -37,7 +35,6 @@ final class HdfsOutput extends AtomicOutput {
       @Nullable FilteredClient filteredClient,
       Path path,
       Durability durability,
-      List<InetSocketAddress> favoredNodes,
       boolean createsParents)
       throws IOException {
     super(location);
@@ -49,22 +46,20 @@ final class HdfsOutput extends AtomicOutput {
         durability == Durability.BROADCAST
             ? (short) Math.max(defaultReplicaCount, BROADCAST_REPLICA_COUNT)
             : defaultReplicaCount;
-    InetSocketAddress[] addresses = favoredNodes.toArray(InetSocketAddress[]::new);
     stream =
         filteredClient == null
-            ? createTemporaryFile(addresses, createsParents)
-            : filteredClient.createFile(temporaryPath, replicaCount, addresses, createsParents);
+            ? createTemporaryFile(createsParents)
+            : filteredClient.createFile(temporaryPath, replicaCount, createsParents);
   }
 
-  private FSDataOutputStream createTemporaryFile(
-      InetSocketAddress[] favoredNodes, boolean createsParents) throws IOException {
+  private FSDataOutputStream createTemporaryFile(boolean createsParents) throws IOException {
     // An erasure-coded file is never synced, so the file is replicated in any directory.
     var builder = fileSystem.createFile(temporaryPath).replicate().replication(replicaCount);
     if (createsParents) {
       builder.recursive();
     }
     // Each DataNode syncs a block before it acknowledges the block's end, so close needs no hsync.
-    return builder.favoredNodes(favoredNodes).syncBlock().build();
+    return builder.syncBlock().build();
   }
 
   @Override

@@ -55,7 +55,6 @@ import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.Locations;
 import org.lorvik.storage.PermanentStorageException;
 import org.lorvik.storage.RemoteStorage;
-import org.lorvik.storage.ReplicaHint;
 import org.lorvik.storage.ReplicatedStorage;
 import org.lorvik.storage.Segments;
 import org.lorvik.storage.StorageOutput;
@@ -74,7 +73,6 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
   private final Configuration configuration;
   private final Map<FileSystemKey, DistributedFileSystem> fileSystemsByAuthority = new HashMap<>();
   private final Map<FileSystemKey, FilteredClient> filteredClientsByAuthority = new HashMap<>();
-  private final Map<FileSystemKey, FavoredNodes> favoredNodesByAuthority = new HashMap<>();
 
   private volatile OpenFileCache openFiles = new OpenFileCache(this::openFile);
   private volatile Set<String> unreachableHosts = Set.of();
@@ -246,10 +244,8 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
   }
 
   @Override
-  protected StorageOutput openOutput(String location, Durability durability, ReplicaHint hint)
-      throws IOException {
+  protected StorageOutput openOutput(String location, Durability durability) throws IOException {
     DistributedFileSystem fileSystem = getFileSystem(location);
-    List<InetSocketAddress> favoredNodes = getFavoredNodes(location).selectNodes(hint);
     Optional<String> fence = FencedDirectories.findFence(location);
     try {
       return new HdfsOutput(
@@ -258,7 +254,6 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
           findFilteredClient(location),
           toPath(location),
           durability,
-          favoredNodes,
           fence.isEmpty());
     } catch (FileNotFoundException exception) {
       for (String parent :
@@ -272,7 +267,6 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
           findFilteredClient(location),
           toPath(location),
           durability,
-          favoredNodes,
           /* createsParents= */ false);
     }
   }
@@ -438,12 +432,6 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
       filteredClientsByAuthority.put(key, client);
     }
     return client;
-  }
-
-  private synchronized FavoredNodes getFavoredNodes(String location) throws IOException {
-    DistributedFileSystem fileSystem = getFileSystem(location);
-    return favoredNodesByAuthority.computeIfAbsent(
-        FileSystemKey.createKey(location), _ -> new FavoredNodes(fileSystem));
   }
 
   private synchronized DistributedFileSystem getFileSystem(String location) throws IOException {

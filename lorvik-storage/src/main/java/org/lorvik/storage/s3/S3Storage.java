@@ -29,7 +29,6 @@ import org.lorvik.storage.PermanentStorageException;
 import org.lorvik.storage.PreparedMove;
 import org.lorvik.storage.RejectedRequestException;
 import org.lorvik.storage.RemoteStorage;
-import org.lorvik.storage.ReplicaHint;
 import org.lorvik.storage.StorageOutput;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.SdkHttpClient;
@@ -276,8 +275,7 @@ public final class S3Storage extends RemoteStorage {
   }
 
   @Override
-  protected StorageOutput openOutput(String location, Durability durability, ReplicaHint hint)
-      throws IOException {
+  protected StorageOutput openOutput(String location, Durability durability) throws IOException {
     if (isFenceMarker(location)) {
       // The deletion of a fenced directory must find the uploads of paused writers.
       MultipartUpload.checkListPermission(client, location);

@@ -195,8 +195,7 @@ class HdfsStorageTest extends StorageContract {
   /** Returns the addresses of the block's pipeline. */
   private static List<String> writeBlock(FilteredClient client, org.apache.hadoop.fs.Path path)
       throws IOException {
-    try (var output =
-        client.createFile(path, (short) 3, new InetSocketAddress[0], /* createsParents= */ false)) {
+    try (var output = client.createFile(path, (short) 3, /* createsParents= */ false)) {
       output.write(1);
       output.hflush();
       return Arrays.stream(((DFSOutputStream) output.getWrappedStream()).getPipeline())
