@@ -11,7 +11,7 @@ Its ranges are consecutive, so the differences add up: they were shifted by up t
 
 | Option | Verdict |
 |---|---|
-| **Divide those tasks by the speeds that are known when their first stage starts** | Chosen. Slow workers also start with fewer tasks. |
+| **Divide those tasks by the speeds that are known when their first stage starts** | Chosen; the figures below are of `a1cfc47d`, and the equivalent `761dcfac` was kept. Slow workers also start with fewer tasks. |
 | Also ignore the later stages' speeds | Rejected. Both divisions would agree exactly, but every superstep would pay for the older estimate, and an import in id order has no speeds by then. |
 | Keep each range at its writer, and give the surplus to fast workers as second shards | Rejected. A small shard [receives more per partition](moves.md#supersteps-after-crashes) in every superstep. |
 
@@ -34,6 +34,8 @@ A model with the engine's estimator, speeds that deviate by 20%, as much noise p
 |---|---|---|
 | 64 | 68% | 89% |
 | 300 | 40% | 82% |
+
+With [the workers' order](first-placement.md), the load on 64 machines sent 165 and 171 MB per machine instead of 265, and took 6.8 and 6.3 s instead of 7.7.
 
 ## What remains
 

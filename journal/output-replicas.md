@@ -23,11 +23,11 @@ Their CPU time had a correlation of 0.62 with those bytes.
 | Fewer replicas | Weakens durability |
 | Favored nodes without a list of the DataNodes | A few workers in a large HDFS cluster would store all three replicas. Not built. |
 | Allocate each block, abandon it, and replace the replicas that are on workers | Needs no privilege, but two more requests per block and a second client. Not built. |
-| **Favored nodes, if the job's hosts have three quarters of the live DataNodes** | Chosen. The report of live nodes needs the superuser, as on an HDFS that runs only for Lorvik. |
+| Favored nodes, if the job's hosts have three quarters of the live DataNodes | Built in `b081c4cf`, and **reverted**. The report of live nodes needs the superuser, as on an HDFS that runs only for Lorvik. |
 
 A file's further replicas go to the writers of the ranks a third and two thirds further on. Each host then stores and forwards in proportion to its rows, within one file per shard and replica.
-The NameNode still refuses a favored node that would put all replicas in one rack, which `FavoredNodesTest` checks.
-A lost DataNode's output blocks now have their other replicas on about four machines, so fewer sources copy them.
+The NameNode still refuses a favored node that would put all replicas in one rack, which a test checked.
+A lost DataNode's output blocks then have their other replicas on about four machines, so fewer sources copy them.
 
 Eight workers and eight DataNodes on one machine, 64 files, two jobs each, with equal block checksums:
 
@@ -36,12 +36,13 @@ Eight workers and eight DataNodes on one machine, 64 files, two jobs each, with 
 | `70285fe0` | 5.2; 5.5 | 10.3; 11.4 | 1.33; 1.46 |
 | With favored nodes | 7.2; 7.2 | 8.1; 8.1 | 1.04; 1.04 |
 
-One machine cannot show the time. The projection for 64 machines is 1.5 to 2.5 s less.
+One machine cannot show the time. The projection for 64 machines was 1.5 to 2.5 s less, and **it was wrong**. The output took 10.4 s against 9.7 to 11.1 on one set of machines, and 11.3 and 18.8 s against 12.5 on another.
+In the long run, half of the machines had finished after 9 s. The probable cause is that all of a writer's files go through the same two DataNodes, however slow. Hadoop's client also logged a warning for each block.
 
 ## The log's deletion
 
 A worker deleted about 100 log files before it confirmed the job's end, and only the 16 open ones are freed in the background. The samples show the slowest machines waiting for their disks for that whole second.
-The deletion now follows the confirmation. It is queued first on the log's executor, so the next job's log finds the space free. The projection is 0.8 s less.
+The deletion now follows the confirmation. It is queued first on the log's executor, so the next job's log finds the space free. Stopping the workers then took 0.33 s in one run on 64 machines.
 
 ## The sort
 

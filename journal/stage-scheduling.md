@@ -91,3 +91,16 @@ The later changes, which are the weight of earlier stages, the transfer rate and
 - The label stages take 18 s for 12, since their tasks are too short to divide further.
 - The first placement uses later speeds than "build chunks", and its ranges are consecutive, so their differences add up along the workers.
 - Planning is serial: 1.7 s after "read input", and 0.1 to 0.6 s after each other stage.
+
+## Side by side
+
+One run each on one set of 64 machines, with 8% stolen and equal outputs:
+
+| Build | Import, s | Idle |
+|---|---|---|
+| Without this entry's changes | 139.9 | 37% |
+| With the forecast | 141.7 | 38% |
+| Also with the background reads | 139.1 | 35% |
+
+**Neither shows a gain there**, so the model overestimated them. The background reads (`d1b8d38e`) were reverted.
+The forecast stays for a machine that remains slow: with one local worker stopped for 90% of the time, an independent test took 35 s instead of 60, in one run each.

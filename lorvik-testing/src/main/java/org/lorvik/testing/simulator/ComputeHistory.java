@@ -49,6 +49,8 @@ final class ComputeHistory {
   private final Map<Execution, List<Caller>> callers = new HashMap<>();
   // The shards of the running recovery.
   private final Set<ShardAssignment> adoptedShards = new HashSet<>();
+  // Lost since the last epoch. A worker that missed its admission returns with its incarnation.
+  private final Set<ShardAssignment> evictedShards = new HashSet<>();
   // For each of those, the last record that was made without it.
   private final Map<ShardAssignment, Integer> lastEarlierRecords = new HashMap<>();
   // The epoch in which a live worker lost a shard that it had not yet recovered.
@@ -168,7 +170,8 @@ final class ComputeHistory {
     } else if (command.hasStartEpoch()) {
       observeEpoch(command.getStartEpoch());
     } else if (command.hasRemoveWorker()) {
-      shards.stream().filter(this::isLost).forEach(this::markRecovering);
+      shards.stream().filter(this::isLost).forEach(evictedShards::add);
+      evictedShards.forEach(this::markRecovering);
     } else if (command.hasResetWorker()) {
       observeReset(command.getResetWorker());
     }
@@ -318,6 +321,7 @@ final class ComputeHistory {
       } else if (adoptedShards.contains(shard)
           && !mayRollBack
           && !isLost(shard)
+          && !evictedShards.contains(shard)
           && !start.getShardsList().contains(shard)) {
         if (isSharedWithJoiner(start, shard)) {
           cluster.countEvent("shared shard");
@@ -350,6 +354,7 @@ final class ComputeHistory {
     }
     replayShardsByEpoch.put(cluster.log.getLastEpoch(), start.getReplayShardsList());
     transferCalls(start);
+    evictedShards.clear();
     shards = start.getShardsList();
   }
 
