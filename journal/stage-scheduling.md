@@ -24,7 +24,7 @@ A machine's busy times in consecutive stages had a correlation of only 0.2 to 0.
 - `TaskDurations` gives each worker a slowdown: the geometric mean of its tasks in this stage, with the earlier stages as one more sample. It is not replicated, and changes no result.
 - `StageForecast` predicts the earliest time at which all waiting tasks can be complete. A worker gets no task that it would complete a tenth later. The prediction for an overdue attempt grows with its age, so no task waits for a blocked worker, and the fastest worker of an idle cluster always gets one.
 - The same forecast replaces the rule for stealing, and sends the planning steps and second attempts to the fastest workers.
-- A reader of several partitions fills its windows in up to 16 parts in the background. It used to wait for all of them, and so for the slowest holder, before it decoded a record.
+- (Reverted; see below.) A reader of several partitions fills its windows in up to 16 parts in the background. It used to wait for all of them, and so for the slowest holder, before it decoded a record.
 - The tasks of "build chunks" follow the hosts' speeds, as the first placement does. In the run above, an even division gave only 22% of the partitions to the worker that loaded them, so most local copies were not used.
 
 ## Each change
