@@ -11,7 +11,8 @@ Its ranges are consecutive, so the differences add up: they were shifted by up t
 
 | Option | Verdict |
 |---|---|
-| **Divide those tasks by the speeds that are known when their first stage starts** | Chosen; the figures below are of `a1cfc47d`, and the equivalent `761dcfac` was kept. Slow workers also start with fewer tasks. |
+| Divide those tasks by the speeds that are known when their first stage starts | Built in `a1cfc47d` and `761dcfac`, and reverted with [the forecast](stage-scheduling.md). Slow workers also start with fewer tasks. |
+| **Order the first placement by the tasks' workers** | [Chosen](first-placement.md) |
 | Also ignore the later stages' speeds | Rejected. Both divisions would agree exactly, but every superstep would pay for the older estimate, and an import in id order has no speeds by then. |
 | Keep each range at its writer, and give the surplus to fast workers as second shards | Rejected. A small shard [receives more per partition](moves.md#supersteps-after-crashes) in every superstep. |
 
@@ -35,7 +36,7 @@ A model with the engine's estimator, speeds that deviate by 20%, as much noise p
 | 64 | 68% | 89% |
 | 300 | 40% | 82% |
 
-With [the workers' order](first-placement.md), the load on 64 machines sent 165 and 171 MB per machine instead of 265, and took 6.8 and 6.3 s instead of 7.7.
+With that division and the workers' order, the load on 64 machines sent 165 and 171 MB per machine instead of 265, and took 6.8 and 6.3 s instead of 7.7.
 
 ## What remains
 

@@ -21,10 +21,12 @@ A machine's busy times in consecutive stages had a correlation of only 0.2 to 0.
 
 ## Design
 
+**All of this was reverted**, after [the comparison below](#side-by-side). The branch's last commit is `ac72e596`.
+
 - `TaskDurations` gives each worker a slowdown: the geometric mean of its tasks in this stage, with the earlier stages as one more sample. It is not replicated, and changes no result.
 - `StageForecast` predicts the earliest time at which all waiting tasks can be complete. A worker gets no task that it would complete a tenth later. The prediction for an overdue attempt grows with its age, so no task waits for a blocked worker, and the fastest worker of an idle cluster always gets one.
 - The same forecast replaces the rule for stealing, and sends the planning steps and second attempts to the fastest workers.
-- (Reverted; see below.) A reader of several partitions fills its windows in up to 16 parts in the background. It used to wait for all of them, and so for the slowest holder, before it decoded a record.
+- A reader of several partitions fills its windows in up to 16 parts in the background. It used to wait for all of them, and so for the slowest holder, before it decoded a record.
 - The tasks of "build chunks" follow the hosts' speeds, as the first placement does. In the run above, an even division gave only 22% of the partitions to the worker that loaded them, so most local copies were not used.
 
 ## Each change
@@ -102,5 +104,7 @@ One run each on one set of 64 machines, with 8% stolen and equal outputs:
 | With the forecast | 141.7 | 38% |
 | Also with the background reads | 139.1 | 35% |
 
-**Neither shows a gain there**, so the model overestimated them. The background reads (`d1b8d38e`) were reverted.
-The forecast stays for a machine that remains slow: with one local worker stopped for 90% of the time, an independent test took 35 s instead of 60, in one run each.
+**Neither shows a gain there**, so the model overestimated them. With the forecast, "route rows" took 8.7, 14.0 and 17.1 s on those machines, against 7.1 without it.
+Its late second attempts and its additional bytes suggest that it took tasks from slow holders, which then served their input more slowly than they would have run them. That was not examined further.
+
+The forecast did help where one local worker was stopped for 90% of the time: 35 s instead of 60, in one run each. That does not pay for 300 lines and a longer stage on the main job.

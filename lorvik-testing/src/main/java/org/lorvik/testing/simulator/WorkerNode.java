@@ -46,7 +46,6 @@ final class WorkerNode implements WorkerNetwork {
   final int host;
   final int threadCount;
   final SimulatedProcess process;
-  int planningTaskCount;
   final SimulatedLogDisk disk = new SimulatedLogDisk();
   final SimulatedLogDisk replicaDisk = new SimulatedLogDisk();
   final SimulatedShuffleDisk shuffleDisk;
@@ -443,7 +442,6 @@ final class WorkerNode implements WorkerNetwork {
   }
 
   private void countTask(RunTask task) {
-    planningTaskCount += task.getTaskIndex() < 0 ? 1 : 0;
     cluster.countEvent(
         task.getRepeatedAttemptName().isEmpty()
             ? "stage " + task.getStage().getName()

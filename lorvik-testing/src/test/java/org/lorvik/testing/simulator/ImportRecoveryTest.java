@@ -11,7 +11,6 @@ import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lorvik.engine.protocol.Scheduler;
 
 /** Losses and slow workers during an import of several stages. */
 @ParameterizedClass
@@ -134,47 +133,18 @@ class ImportRecoveryTest {
     assertThat(cluster.getEventCount("task after a restart")).isZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void slowWorkerRarelyPlansAStage(boolean losesWorker) {
-    Cluster cluster =
-        runImport(
-            /* isClustered= */ true,
-            /* maxWorkDuration= */ 800 * EventQueue.MILLISECOND,
-            "read input",
-            state -> {
-              state
-                  .workers
-                  .getFirst()
-                  .process
-                  .slowExecutor(Scheduler.ExecutorKind.CONCURRENT, 1000 * EventQueue.SECOND);
-              if (losesWorker) {
-                runAfterEvent(state, "stage build rows", state.workers.getLast()::killProcess);
-              }
-            });
-
-    assertThat(cluster.workers.getFirst().planningTaskCount * 8)
-        .isLessThan(cluster.workers.stream().mapToInt(worker -> worker.planningTaskCount).sum());
-    assertThat(cluster.getEventCount("task after a restart")).isZero();
-  }
-
   private Cluster runImport(String stageName, Consumer<Cluster> fault) {
     return runImport(/* isClustered= */ false, stageName, fault);
   }
 
   private Cluster runImport(boolean isClustered, String stageName, Consumer<Cluster> fault) {
-    return runImport(
-        isClustered, /* maxWorkDuration= */ 100 * EventQueue.MILLISECOND, stageName, fault);
-  }
-
-  private Cluster runImport(
-      boolean isClustered, long maxWorkDuration, String stageName, Consumer<Cluster> fault) {
     var job =
         Scenario.JobPlan.createDefault(
             new Workload(Workload.Program.PAGERANK, Workload.MEDIUM_GRAPH, isClustered), 3);
     return Simulation.runScenario(
         new EventQueue(seed, false),
-        Scenario.createWithoutFaults(5, maxWorkDuration, Scenario.AMPLE_LOG_BYTES, job),
+        Scenario.createWithoutFaults(
+            5, /* maxWorkDuration= */ 100 * EventQueue.MILLISECOND, Scenario.AMPLE_LOG_BYTES, job),
         cluster -> {
           cluster.splitImportTasks();
           runAfterEvent(cluster, "stage " + stageName, () -> fault.accept(cluster));

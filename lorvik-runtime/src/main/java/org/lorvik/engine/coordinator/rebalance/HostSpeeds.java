@@ -28,7 +28,7 @@ public final class HostSpeeds {
         worker.getHost(), new Measurement(relativeSpeed, clockMillis.getAsLong()));
   }
 
-  public double predictRelativeSpeed(WorkerInfo worker) {
+  double predictRelativeSpeed(WorkerInfo worker) {
     Measurement measurement = measurementsByHost.get(worker.getHost());
     return measurement == null || clockMillis.getAsLong() - measurement.timeMillis > MAX_AGE_MILLIS
         ? 1

@@ -26,7 +26,6 @@ import org.lorvik.engine.coordinator.metadata.JobError;
 import org.lorvik.engine.coordinator.metadata.StageHistory;
 import org.lorvik.engine.coordinator.rebalance.HostSpeeds;
 import org.lorvik.engine.coordinator.resource.JobMemory;
-import org.lorvik.engine.coordinator.stage.StageForecast.RunningAttempt;
 import org.lorvik.engine.coordinator.stage.TaskAttempts.Attempt;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.Failure;
@@ -65,12 +64,10 @@ public final class StageDriver {
   private final WorkerRegistry membership;
   private final JobMemory memory;
   private final TaskMemory taskMemory;
-  private final HostSpeeds hostSpeeds;
   private final TaskSpeeds speeds;
   private final JobFailureHandler failures;
   private GraphRequirements requirements;
   private final TaskQueue waitingTasks = new TaskQueue();
-  private final TaskDurations durations = new TaskDurations();
   private final TaskAttempts attempts;
   private StageLineage lineage = new StageLineage(List.of(), List.of());
   private StragglerDetector stragglers = new StragglerDetector();
@@ -118,7 +115,6 @@ public final class StageDriver {
             () -> membership.getUsableWorkers(job.getReplicated()),
             memory::getUnevictableBytes,
             job.getReplicated().getStage().getMaxTaskMemoryBytes());
-    this.hostSpeeds = hostSpeeds;
     this.speeds = new TaskSpeeds(hostSpeeds);
     attempts = new TaskAttempts(context, membership, messages);
     this.requirements = requirements;
@@ -256,32 +252,12 @@ public final class StageDriver {
       followPlan(result.getPlan());
     } else {
       results.addResult(output);
-      recordDuration(attempt);
-      // An earlier attempt would have taken at least as long as it has run.
-      attempts.cancelAttempts(other -> other.runsTask(taskIndex)).stream()
-          .filter(other -> other.startMillis() < attempt.startMillis())
-          .forEach(this::recordDuration);
+      attempts.cancelAttempts(other -> other.runsTask(taskIndex));
       stragglers.recordCompletion(context.getNowMillis() - attempt.startMillis());
       speeds.addTask(attempt.worker(), context.getNowMillis() - attempt.startMillis());
       waitingTasks.recordCompletion(taskIndex, incarnation);
       enqueuePlanningIfDone();
     }
-  }
-
-  /** An attempt that fetches its input does not measure its worker. */
-  private void recordDuration(Attempt attempt) {
-    RunningAttempt running = describeAttempt(attempt);
-    if (running.transferMillis() == 0) {
-      durations.recordDuration(running.incarnation(), running.elapsedMillis());
-    }
-  }
-
-  /** A cancelled attempt of an earlier stage counts from the start of this one. */
-  private RunningAttempt describeAttempt(Attempt attempt) {
-    return new RunningAttempt(
-        attempt.worker().getIncarnation(),
-        context.getNowMillis() - Math.max(attempt.startMillis(), stageStartMillis),
-        waitingTasks.getTransferMillis(attempt.task().getTaskIndex(), attempt.worker()));
   }
 
   private TaskOutput createOutput(Attempt attempt, TaskResult result) {
@@ -312,7 +288,6 @@ public final class StageDriver {
     Collection<TaskOutput> outputs = history.listOutputs();
     lineage = new StageLineage(history.getFinishedStages(), outputs);
     stragglers = new StragglerDetector();
-    durations.startStage();
     stageStartMillis = context.getNowMillis();
     isStageFinished = false;
     // A holder may have been lost while the stage was proposed.
@@ -494,31 +469,19 @@ public final class StageDriver {
       return;
     }
     RunTask template = createTaskTemplate(workers);
-    waitingTasks.assignOwners(workers, hostSpeeds::predictRelativeSpeed);
-    StageForecast forecast =
-        new StageForecast(
-            durations,
-            taskMemory.computeConcurrency(workers),
-            attempts.streamAll().map(this::describeAttempt).toList(),
-            waitingTasks.getTaskCount());
-    List<WorkerInfo> sortedWorkers = new ArrayList<>(workers);
-    sortedWorkers.sort(
-        Comparator.comparingDouble(worker -> forecast.getTaskMillis(worker.getIncarnation())));
-    for (WorkerInfo worker : listFreeThreads(sortedWorkers)) {
-      Optional<Integer> taskIndex = waitingTasks.takePreferringTask(worker, forecast);
-      if (taskIndex.isPresent()) {
-        startAttempt(worker, template, taskIndex.get());
-        forecast.recordStart(worker.getIncarnation());
-      }
+    waitingTasks.assignOwners(workers);
+    for (WorkerInfo worker : listFreeThreads(workers)) {
+      waitingTasks
+          .takePreferringTask(worker)
+          .ifPresent(taskIndex -> startAttempt(worker, template, taskIndex));
     }
-    for (WorkerInfo worker : listFreeThreads(sortedWorkers)) {
-      if (!forecast.delaysStage(worker.getIncarnation(), /* transferMillis= */ 0)) {
-        Optional<Integer> taskIndex = waitingTasks.stealTask(worker, forecast);
-        if (taskIndex.isEmpty()) {
-          break;
-        }
-        startAttempt(worker, template, taskIndex.get());
+    Map<Long, Long> threadMillis = attempts.estimateThreadMillis();
+    for (WorkerInfo worker : listFreeThreads(workers)) {
+      Optional<Integer> taskIndex = waitingTasks.stealTask(threadMillis);
+      if (taskIndex.isEmpty()) {
+        break;
       }
+      startAttempt(worker, template, taskIndex.get());
     }
   }
 
@@ -586,22 +549,20 @@ public final class StageDriver {
     slowTaskCheckMillis = context.getNowMillis();
     if (waitingTasks.isEmpty()) {
       duplicateSlowTasks();
-    } else {
+    } else if (getStage().getLocalInputBytes() > 0) {
       startAttempts();
     }
   }
 
   /**
    * Starts a second attempt of each slow task on an idle worker of another host, if possible the
-   * one that has its input, and otherwise the fastest.
+   * one that has its input.
    */
   private void duplicateSlowTasks() {
     Map<Long, Integer> runningCounts = attempts.countByIncarnation();
     List<WorkerInfo> idleWorkers =
         new ArrayList<>(failures.selectTaskWorkers(taskMemory.listEligibleWorkers()));
     idleWorkers.removeIf(worker -> runningCounts.containsKey(worker.getIncarnation()));
-    idleWorkers.sort(
-        Comparator.comparingDouble(worker -> durations.estimateSlowdown(worker.getIncarnation())));
     for (Attempt attempt : attempts.streamActive().toList()) {
       int taskIndex = attempt.task().getTaskIndex();
       long elapsedMillis = context.getNowMillis() - attempt.startMillis();

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.coordinator.context.JobMessages;
@@ -69,6 +70,17 @@ final class TaskAttempts {
     return counts;
   }
 
+  /** Returns for each busy worker the age of its oldest attempt, divided by its thread count. */
+  Map<Long, Long> estimateThreadMillis() {
+    long nowMillis = context.getNowMillis();
+    return streamAll()
+        .collect(
+            Collectors.toMap(
+                attempt -> attempt.worker().getIncarnation(),
+                attempt -> (nowMillis - attempt.startMillis()) / attempt.worker().getThreadCount(),
+                Math::max));
+  }
+
   void startAttempt(
       WorkerInfo worker, RunTask.Builder builder, @Nullable TaskOutput restoredOutput) {
     RunTask task = builder.setAttemptName(Long.toHexString(context.nextRandomLong())).build();
@@ -128,7 +140,7 @@ final class TaskAttempts {
     return selected;
   }
 
-  Stream<Attempt> streamAll() {
+  private Stream<Attempt> streamAll() {
     return Stream.concat(streamActive(), cancelledByName.values().stream());
   }
 

@@ -1,13 +1,14 @@
 package org.lorvik.engine.coordinator.stage;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.lorvik.engine.proto.HostList;
 import org.lorvik.engine.proto.Stage;
 import org.lorvik.engine.proto.WorkerInfo;
@@ -15,9 +16,10 @@ import org.lorvik.engine.proto.WorkerInfo;
 /** The waiting tasks of a stage, and the workers that probably have their input on a local disk. */
 final class TaskQueue {
   /**
-   * The rate at which a worker whose cores are busy serves a file (journal/stage-scheduling.md).
+   * The rate at which a worker whose cores are busy serves a file
+   * (journal/import-at-300-machines.md).
    */
-  private static final long TRANSFER_BYTES_PER_MILLISECOND = 64_000;
+  private static final long TRANSFER_BYTES_PER_MILLISECOND = 32_000;
 
   private final SequencedSet<Integer> taskIndexes = new LinkedHashSet<>();
   private final Map<Integer, Long> incarnationsByKey = new HashMap<>();
@@ -39,34 +41,23 @@ final class TaskQueue {
   }
 
   /**
-   * Divides the stage's tasks among {@code workers} by their threads and their speeds per thread,
-   * as a first placement does.
+   * Divides the stage's tasks among {@code workers} by their threads, as a first placement does.
    */
-  void assignOwners(List<WorkerInfo> workers, ToDoubleFunction<WorkerInfo> threadSpeeds) {
-    if (owners.length == 0 || owners[0] != 0) {
-      return;
-    }
-    double[] shareEnds =
-        workers.stream()
-            .mapToDouble(worker -> worker.getThreadCount() * threadSpeeds.applyAsDouble(worker))
-            .toArray();
-    for (int worker = 1; worker < shareEnds.length; worker++) {
-      shareEnds[worker] += shareEnds[worker - 1];
-    }
-    for (int task = 0, worker = 0; task < owners.length; task++) {
-      while (shareEnds[worker] <= (task + 0.5) * shareEnds[shareEnds.length - 1] / owners.length) {
-        worker++;
-      }
-      owners[task] = workers.get(worker).getIncarnation();
+  void assignOwners(List<WorkerInfo> workers) {
+    if (owners.length > 0 && owners[0] == 0) {
+      long[] threads =
+          workers.stream()
+              .flatMapToLong(
+                  worker ->
+                      LongStream.generate(worker::getIncarnation).limit(worker.getThreadCount()))
+              .toArray();
+      Arrays.setAll(
+          owners, task -> threads[(int) ((2L * task + 1) * threads.length / (2L * owners.length))]);
     }
   }
 
   boolean isEmpty() {
     return taskIndexes.isEmpty();
-  }
-
-  int getTaskCount() {
-    return taskIndexes.size();
   }
 
   void addFirstTask(int taskIndex) {
@@ -88,11 +79,8 @@ final class TaskQueue {
     }
   }
 
-  /** Removes the first task that prefers the worker, unless others would complete it earlier. */
-  Optional<Integer> takePreferringTask(WorkerInfo worker, StageForecast forecast) {
-    if (forecast.delaysStage(worker.getIncarnation(), transferMillis)) {
-      return Optional.empty();
-    }
+  /** Removes the first task that prefers the worker. */
+  Optional<Integer> takePreferringTask(WorkerInfo worker) {
     Optional<Integer> taskIndex =
         taskIndexes.stream().filter(index -> prefersWorker(index, worker)).findFirst();
     taskIndex.ifPresent(taskIndexes::remove);
@@ -100,24 +88,28 @@ final class TaskQueue {
   }
 
   /**
-   * Removes the first task that prefers no incarnation, or else the task that its preferred worker
-   * would complete last. That worker keeps the tasks that it would complete before {@code worker}
-   * has fetched their input and run them.
+   * Removes the first task that prefers no incarnation, or else the last task of the worker that
+   * most tasks prefer, which is probably the slowest. A worker keeps the tasks that it will
+   * probably start before their input could be transferred.
+   *
+   * @param threadMillisByIncarnation for each busy worker, the estimated time until one more thread
+   *     is free
    */
-  Optional<Integer> stealTask(WorkerInfo worker, StageForecast forecast) {
+  Optional<Integer> stealTask(Map<Long, Long> threadMillisByIncarnation) {
     Map<Long, Integer> taskCounts = new HashMap<>();
     Optional<Integer> selected = Optional.empty();
-    double latestMillis = forecast.getTaskMillis(worker.getIncarnation()) + transferMillis;
+    int maxTaskCount = 0;
     for (int taskIndex : taskIndexes) {
       long incarnation = getPreferredIncarnation(taskIndex);
       if (incarnation == 0) {
         selected = Optional.of(taskIndex);
         break;
       }
-      int position = taskCounts.merge(incarnation, 1, Integer::sum) - 1;
-      double completionMillis = forecast.predictCompletionMillis(incarnation, position);
-      if (completionMillis >= latestMillis) {
-        latestMillis = completionMillis;
+      int taskCount = taskCounts.merge(incarnation, 1, Integer::sum);
+      long waitMillis =
+          taskCount * threadMillisByIncarnation.getOrDefault(incarnation, transferMillis);
+      if (taskCount > maxTaskCount && waitMillis >= transferMillis) {
+        maxTaskCount = taskCount;
         selected = Optional.of(taskIndex);
       }
     }
@@ -133,7 +125,7 @@ final class TaskQueue {
   }
 
   private boolean prefersWorker(int taskIndex, WorkerInfo worker) {
-    if (hasInputHosts(taskIndex)) {
+    if (taskIndex >= 0 && taskIndex < inputHosts.size()) {
       return inputHosts.get(taskIndex).getHostsList().contains(worker.getHost());
     }
     return getPreferredIncarnation(taskIndex) == worker.getIncarnation();
@@ -144,15 +136,11 @@ final class TaskQueue {
     if (taskIndex >= 0 && taskIndex < owners.length) {
       return owners[taskIndex];
     }
-    if (!hasKey(taskIndex) || hasInputHosts(taskIndex)) {
+    if (!hasKey(taskIndex)) {
       return 0;
     }
     int key = affinityKeys.get(taskIndex);
     return incarnationsByKey.getOrDefault(Math.max(key, ~key), 0L);
-  }
-
-  private boolean hasInputHosts(int taskIndex) {
-    return taskIndex >= 0 && taskIndex < inputHosts.size();
   }
 
   private boolean hasKey(int taskIndex) {
