@@ -100,6 +100,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Evictable channels](evictable-channels.md)
 - [Packed rows, and the rest of PageRank's memory](packed-rows.md)
 - [Memory at the harder target's size](memory-at-full-size.md)
+- [Reusing freed memory](freed-memory.md)
 
 ## Network and security
 
@@ -202,3 +203,4 @@ Each entry records one design decision: the problem, the options with their numb
 - [Running on separate machines](separate-machines.md)
 - [The new exchange, import and recovery on sixteen machines](sixteen-machines.md)
 - [The brief's size and the harder target](full-size.md)
+- [The main job on 64 and 300 machines](sixty-four-machines.md)

@@ -50,3 +50,6 @@ Two one-thread workers with 16 shards each, on one host, with equal output. MB p
 
 The crawl's job sends 47% fewer bytes. R-MAT converges in a few supersteps, and its fit is refused. Generated graphs flatter the gain: on two real ones, three differences [saved 24 to 28%](message-log.md#predicting-the-differences) at full precision.
 On an AMD EPYC (Zen 5), a predicted superstep with 12M ghosts costs 14 core-ms at the receiver and 4 at the sender. With 15 ns per byte, the saving is about 30 core-seconds per machine and job, which is **a projection**.
+
+On [64 machines](sixty-four-machines.md), with the faster kernel, the supersteps sent 2.9 GB per machine instead of 4.2, checkpoints included, and took 123 core-seconds instead of 135. So the projection was 2.5 times too high.
+Where bytes are cheap, it is a loss: with `--delivery late` on one host, a superstep took 57 ms instead of 47.5 at `950fe023`. That probably also holds for hosts with fast network cards, which were not measured.
