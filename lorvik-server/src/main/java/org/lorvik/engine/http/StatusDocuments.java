@@ -62,7 +62,8 @@ final class StatusDocuments {
     JobState state = convertState(job.getState());
     long queuedMs = job.getTimeBreakdownMsOrDefault(TimeCategory.TIME_QUEUED_VALUE, 0);
     long totalMs = job.getTimeBreakdownMsMap().values().stream().mapToLong(Long::longValue).sum();
-    boolean hasStarted = totalMs > queuedMs || !(state == JobState.QUEUED || state.isTerminal());
+    boolean mayBeQueued = state == JobState.QUEUED || job.getErrorCode() == ErrorCode.SUSPENDED;
+    boolean hasStarted = totalMs > queuedMs || !(mayBeQueued || state.isTerminal());
     return new JobStatus(
         job.getId(),
         convertText(spec.getName()),

@@ -58,7 +58,8 @@ final class TimeBreakdown {
                   : job.hasGraph() ? TimeCategory.TIME_LOAD : TimeCategory.TIME_IMPORT;
           case RUNNING -> TimeCategory.TIME_SUPERSTEPS;
           case RECOVERING -> TimeCategory.TIME_RECOVERY;
-          case PAUSED -> TimeCategory.TIME_PAUSED;
+          case PAUSED ->
+              job.getIsSuspendedInQueue() ? TimeCategory.TIME_QUEUED : TimeCategory.TIME_PAUSED;
           case WRITING_OUTPUT -> TimeCategory.TIME_OUTPUT;
           case COMPLETED, FAILED, CANCELLED, UNRECOGNIZED -> TimeCategory.TIME_NONE;
         });

@@ -106,6 +106,17 @@ class TimeBreakdownTest {
             Map.of("TIME_IMPORT", 4000L, "TIME_NO_LEADER", 5000L, "TIME_PAUSED", 10_000L));
   }
 
+  @Test
+  void countsSuspensionInQueueAsQueued() {
+    breakdown.enterState(JobState.QUEUED, 1000);
+    job.setIsSuspendedInQueue(true);
+    breakdown.enterState(JobState.PAUSED, 2000);
+
+    assertThat(computeTotals(5000))
+        .containsEntry("TIME_QUEUED", 4000L)
+        .doesNotContainKey("TIME_PAUSED");
+  }
+
   private void changeLeader(long timeMs, long noLeaderMs) {
     breakdown.addEvent(
         JobEvent.newBuilder()
