@@ -202,7 +202,7 @@ final class DashboardTest {
   }
 
   @Test
-  void showsTimeWithoutLeaderAndNamesErrorOfLeader() throws Exception {
+  void showsTimeWithoutLeaderAndNamesErrorOfEvents() throws Exception {
     coordinators = new FakeCoordinators();
     putJob("state: RUNNING time_breakdown_ms { key: 10 value: 4000 }");
     coordinators.appendEvent(
@@ -214,7 +214,159 @@ final class DashboardTest {
     browser.waitForText("breakdown", "no leader 4");
 
     coordinators.eventFailureCount.set(Integer.MAX_VALUE);
-    browser.waitForText("connection", "connection refused");
+    browser.waitForText("history-error", "connection refused");
+    assertThat(browser.driver.findElement(By.xpath("//*[@id='events']/..")).getCssValue("filter"))
+        .isEqualTo("grayscale(1)");
+  }
+
+  @Test
+  void unreadableEventsAffectOnlyTheirPanels() throws Exception {
+    coordinators = new FakeCoordinators();
+    putJob("state: RUNNING");
+    appendSupersteps(0, 3, 100);
+    coordinators.eventFailureCount.set(Integer.MAX_VALUE);
+    openDashboard(0, READ_TOKEN);
+    browser.waitForText("title", "RUNNING");
+    assertThat(browser.getText("history-error")).contains("connection refused");
+    assertThat(browser.getText("connection")).isEmpty();
+    assertThat(browser.driver.findElement(By.tagName("main")).getCssValue("filter"))
+        .isEqualTo("none");
+    assertThat(browser.driver.findElement(By.id("timeline")).isDisplayed()).isFalse();
+
+    coordinators.eventFailureCount.set(0);
+    browser.waitForText("timeline", "3 supersteps");
+    assertThat(browser.getText("history-error")).isEmpty();
+    assertThat(browser.driver.findElement(By.id("timeline")).isDisplayed()).isTrue();
+  }
+
+  @Test
+  void wrongTokenKeepsStoredToken() throws Exception {
+    coordinators = new FakeCoordinators();
+    putJob("state: RUNNING");
+    coordinators.leaderIndex = -1;
+    openDashboard(0, READ_TOKEN);
+    browser.waitForText("connection", "No leader");
+    coordinators.leaderIndex = 0;
+    openDashboard(0, "wrong");
+    browser.waitForText("connection", "The token is missing or wrong");
+
+    browser.driver.navigate().refresh();
+    browser.waitForText("jobs", "job-1");
+  }
+
+  @Test
+  void longIdKeepsItsValueOnThePage() throws Exception {
+    coordinators = new FakeCoordinators();
+    putJob("state: COMPLETED top_values { id: '%s' value: '0.75' }".formatted("a".repeat(400)));
+    openDashboard(0, READ_TOKEN);
+    browser.waitForText("details", "Largest values");
+    var value = browser.driver.findElement(By.cssSelector("#details dl:last-child dd")).getRect();
+    var panel = browser.driver.findElement(By.id("details")).getRect();
+    assertThat(value.x + value.width).isLessThanOrEqualTo(panel.x + panel.width + 1);
+    assertThat(value.width).isGreaterThan(value.height);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SUSPENDED", "PREEMPTED"})
+  void suspensionAfterRecoveryShowsNoLoss(String errorCode) throws Exception {
+    coordinators = new FakeCoordinators();
+    putJob("partitions {}");
+    appendSupersteps(0, 10, 100);
+    appendEvent(1100, "worker_lost { worker: 'w0' shards { partition_count: 1 } }");
+    appendRecovery(1100, "w1", 1);
+    appendEvent(1600, "state_changed { state: PAUSED error_code: %s }".formatted(errorCode));
+    openDashboard(0, READ_TOKEN);
+    browser.waitForText("events", "PAUSED");
+    assertThat(browser.getText("map")).isEqualTo("No partitions");
+    assertThat(browser.getText("faults")).contains("Cost 600 ms:").doesNotContain("so far");
+
+    putJob("partitions { worker: 'w1' }");
+    appendEvent(60_000, "partitions_moved { assignments { worker_id: 'w1' partition_count: 1 } }");
+    appendEvent(60_000, "state_changed { state: RUNNING }");
+    appendSuperstep(60_100, 10);
+    browser.waitForText("timeline", "11 supersteps");
+    assertThat(browser.getText("map")).isEqualTo("1 worker; partitions: 1 moved");
+    assertThat(browser.getText("faults")).contains("Cost 600 ms:");
+  }
+
+  @Test
+  void clusterRestartShowsNoLiveWorkerAsLost() throws Exception {
+    coordinators = new FakeCoordinators();
+    putJob("partitions [{ worker: 'w0' }, { id: 1 worker: 'w0' }]");
+    for (String id : List.of("w0", "w1")) {
+      WorkerStatus.Builder worker = WorkerStatus.newBuilder().setAlive(true);
+      worker.getInfoBuilder().setId(id);
+      coordinators.workers.add(worker.build());
+    }
+    appendSupersteps(0, 10, 100);
+    appendEvent(31_000, "leader_changed { leader: 'c0' no_leader_ms: 30000 }");
+    appendEvent(31_100, "worker_lost { worker: 'w0' shards { partition_count: 1 } }");
+    appendEvent(
+        31_100, "worker_lost { worker: 'w1' shards { first_partition: 1 partition_count: 1 } }");
+    appendRecovery(31_100, "w0", 2);
+    appendSuperstep(31_600, 10);
+    openDashboard(0, READ_TOKEN);
+    browser.waitForText("timeline", "11 supersteps");
+    assertThat(browser.getText("map")).isEqualTo("1 worker; partitions: 2 recovered");
+    assertThat(browser.getText("faults"))
+        .contains(
+            "Cost 500 ms: reload 100 ms, redo 300 ms, detection and other 100 ms. Not counted: no"
+                + " leader 30.0 s");
+
+    putJob("partitions [{}, { id: 1 }]");
+    appendEvent(32_000, "state_changed { state: PAUSED error_code: SUSPENDED }");
+    browser.waitForText("events", "PAUSED");
+    browser.waitForText("map", "No partitions");
+  }
+
+  @Test
+  void suspensionBeforeRecoveryIsNoPartOfItsCost() throws Exception {
+    coordinators = new FakeCoordinators();
+    putJob("partitions { worker: 'w1' }");
+    appendSupersteps(0, 10, 100);
+    appendEvent(1100, "worker_lost { worker: 'w0' shards { partition_count: 1 } }");
+    appendEvent(1100, "state_changed { state: PAUSED error_code: INSUFFICIENT_WORKERS }");
+    appendEvent(3100, "state_changed { state: PAUSED error_code: SUSPENDED }");
+    appendEvent(50_000, "leader_changed { leader: 'c0' no_leader_ms: 30000 }");
+    appendRecovery(63_100, "w1", 1);
+    appendSuperstep(63_600, 10);
+    openDashboard(0, READ_TOKEN);
+    browser.waitForText("timeline", "11 supersteps");
+    assertThat(browser.getText("faults"))
+        .contains(
+            "Cost 2.5 s: paused 2.0 s, reload 100 ms, redo 300 ms, detection and other 100 ms. Not"
+                + " counted: suspended 60.0 s\n");
+  }
+
+  @Test
+  void timeWithoutLeaderHasItsOwnColor() throws Exception {
+    coordinators = new FakeCoordinators();
+    putJob("time_breakdown_ms { key: 10 value: 30000 }");
+    appendSupersteps(0, 10, 100);
+    appendEvent(31_000, "leader_changed { leader: 'c0' no_leader_ms: 30000 }");
+    appendEvent(31_000, "state_changed { state: CANCELLED }");
+    openDashboard(0, READ_TOKEN);
+    browser.waitForText("events", "CANCELLED");
+    String lostColor = getAccentColor(".legend .lost");
+    assertThat(getAccentColor("#breakdown .fill")).isNotEmpty().isNotEqualTo(lostColor);
+    assertThat(getAccentColor("#events li:last-child")).isNotEmpty().isNotEqualTo(lostColor);
+    assertThat(
+            browser.driver.executeScript(
+                """
+                const canvas = document.getElementById('timeline');
+                const [red, , blue] =
+                    canvas.getContext('2d').getImageData(canvas.width / 2, 40, 1, 1).data;
+                return blue > red;
+                """))
+        .isEqualTo(true);
+  }
+
+  private static String getAccentColor(String selector) {
+    return (String)
+        browser.driver.executeScript(
+            "return"
+                + " getComputedStyle(document.querySelector(arguments[0])).getPropertyValue('--accent')",
+            selector);
   }
 
   @ParameterizedTest
@@ -299,6 +451,15 @@ final class DashboardTest {
     putJob(
         "state: COMPLETED spec { import_graph {} } summary { key: 'vertex_count' value: '1234' }");
     browser.waitForText("figures", "Vertices\n1,234");
+  }
+
+  @Test
+  void jobSuspendedInQueueHasNoStartTime() throws Exception {
+    coordinators = new FakeCoordinators();
+    putJob("state: PAUSED error_code: SUSPENDED time_breakdown_ms { key: 1 value: 2000 }");
+    openDashboard(0, READ_TOKEN);
+    browser.waitForText("details", "submitted");
+    assertThat(browser.getText("details")).doesNotContain("started");
   }
 
   @Test
@@ -504,6 +665,28 @@ final class DashboardTest {
           .setTimeMs(START_MILLIS + (superstep + 1L) * durationMillis);
       coordinators.appendEvent(event.build());
     }
+  }
+
+  private void appendSuperstep(long offsetMillis, int superstep) throws TextFormat.ParseException {
+    appendEvent(
+        offsetMillis,
+        "superstep_completed { superstep: %d duration_ms: 100 time_ms: %d }"
+            .formatted(superstep, START_MILLIS + offsetMillis));
+  }
+
+  /** Appends the events of a recovery that takes 400 ms. */
+  private void appendRecovery(long offsetMillis, String workerId, int partitionCount)
+      throws TextFormat.ParseException {
+    appendEvent(offsetMillis, "state_changed { state: RECOVERING }");
+    appendEvent(
+        offsetMillis,
+        "recovery_started { assignments { worker_id: '%s' partition_count: %d } }"
+            .formatted(workerId, partitionCount));
+    appendEvent(
+        offsetMillis + 400,
+        "recovery_completed { reload_ms: 100 redo_ms: 300 recomputed { partition_count: %d } }"
+            .formatted(partitionCount));
+    appendEvent(offsetMillis + 400, "state_changed { state: RUNNING }");
   }
 
   private void appendEvent(String text) throws TextFormat.ParseException {

@@ -12,11 +12,14 @@ export class ResponseError extends Error {}
 
 export class LeaderClient {
   #token;
+  #onAuthenticated;
   #urls = null;
   #leaderUrl = null;
 
-  constructor(token) {
+  /** `onAuthenticated` runs once a coordinator has accepted `token`, also without a leader. */
+  constructor(token, onAuthenticated) {
     this.#token = token;
+    this.#onAuthenticated = onAuthenticated;
   }
 
   /** Returns the leader's document. After a failure, the next call looks for the leader again. */
@@ -33,10 +36,11 @@ export class LeaderClient {
   async #findLeader() {
     // The page's own origin may be a tunnel or a proxy, which the cluster file does not name.
     const ownUrl = new URL(".", location.href).href.slice(0, -1);
-    this.#urls ??= new Set([
-      ownUrl,
-      ...(await this.#fetchDocument(ownUrl, "coordinators")).map((member) => member.url),
-    ]);
+    if (this.#urls === null) {
+      const members = await this.#fetchDocument(ownUrl, "coordinators");
+      this.#urls = new Set([ownUrl, ...members.map((member) => member.url)]);
+      this.#onAuthenticated();
+    }
     return Promise.any(
       [...this.#urls].map((url) => this.#fetchDocument(url, "leader").then(() => url)),
     ).catch((error) => {

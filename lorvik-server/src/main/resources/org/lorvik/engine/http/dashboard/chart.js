@@ -12,6 +12,7 @@ const COLOR_NAMES = [
   "recovered",
   "moved",
   "unrecovered",
+  "leaderless",
 ];
 
 export class Chart {

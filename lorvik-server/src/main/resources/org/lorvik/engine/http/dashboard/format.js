@@ -82,7 +82,7 @@ export function describeEvent(event) {
       return ["normal", `Moved partitions: ${describeAssignments(event)}`];
     case "leader_changed":
       return [
-        "lost",
+        "leaderless",
         `No leader for ${formatDuration(event.no_leader_ms)}, then ${event.leader} leads`,
       ];
     default:

@@ -2,6 +2,8 @@
 
 export const TERMINAL_STATES = ["COMPLETED", "FAILED", "CANCELLED"];
 
+/** The error codes of the pauses that a client or the scheduler has requested. */
+const SUSPENSION_CODES = ["SUSPENDED", "PREEMPTED"];
 const RATE_WINDOW_SIZE = 20;
 
 export class JobHistory {
@@ -11,7 +13,7 @@ export class JobHistory {
   supersteps = [];
   /** Every event except the supersteps. */
   events = [];
-  /** Each has `startMs`, `reason`, and `endMs` once it has ended. */
+  /** Each has `startMs`, `reason`, `isSuspension`, and `endMs` once it has ended. */
   pauses = [];
   /** The times without a leader. Each has `startMs`, `endMs` and its `event`. */
   outages = [];
@@ -21,7 +23,7 @@ export class JobHistory {
   openRecovery = null;
   /** Partition id to "lost", "recomputing", "recovered", "moved" or "unrecovered". */
   partitionStates = new Map();
-  /** Worker id to the partitions that it had when it was lost. */
+  /** Worker id to the partitions that it had when it was lost, since the last suspension. */
   lostPartitions = new Map();
   startMs = null;
   endMs = null;
@@ -103,13 +105,20 @@ export class JobHistory {
     this.supersteps.push({ ...event, duration_ms: event.time_ms - startMs });
   }
 
-  #changeState({ state, reason, time_ms: timeMs }) {
+  #changeState({ state, reason, error_code: errorCode, time_ms: timeMs }) {
+    const isSuspension = SUSPENSION_CODES.includes(errorCode);
     const pause = findOpenInterval(this.pauses);
-    if (pause && state !== "PAUSED") {
+    if (pause && (state !== "PAUSED" || pause.isSuspension !== isSuspension)) {
       pause.endMs = timeMs;
       this.#resumeMs = timeMs;
-    } else if (!pause && state === "PAUSED") {
-      this.pauses.push({ startMs: timeMs, reason });
+    }
+    if (state === "PAUSED" && !findOpenInterval(this.pauses)) {
+      this.pauses.push({ startMs: timeMs, reason, isSuspension });
+    }
+    // A job can also be suspended while it waits for workers to recover its partitions.
+    if (isSuspension && !this.#listPendingPartitions().length) {
+      this.lostPartitions.clear();
+      this.#endFault(timeMs);
     }
     if (TERMINAL_STATES.includes(state)) {
       this.openRecovery = null;

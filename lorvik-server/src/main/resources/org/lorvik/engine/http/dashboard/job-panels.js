@@ -76,6 +76,15 @@ export function renderMissingJob(job, requestedId) {
   updateChildren("missing", job ? [] : [createElement("span", "", message)]);
 }
 
+/** Marks the panels that depend on `history` as stale or empty, unless `error` is null. */
+export function renderHistoryError(error, history) {
+  document.body.classList.toggle("stale-history", error !== null);
+  document.body.classList.toggle("no-history", error !== null && history.nextIndex === 0);
+  document.getElementById("history-error").hidden = error === null;
+  const message = `This job's events cannot be read: ${error?.message || "no response"}. Retrying.`;
+  updateChildren("history-error", [createElement("span", "", message)]);
+}
+
 export function renderJob(job, history, ranges, workers, nowMs) {
   updateChildren("title", [...createHeading(job), createElement("small", "", job.id)]);
   const reason = document.getElementById("reason");

@@ -4,7 +4,7 @@ import { AuthenticationError, LeaderClient, NoLeaderError, ResponseError } from 
 import { Chart } from "./chart.js";
 import { renderCluster, renderConnection } from "./cluster-panels.js";
 import { JobHistory, TERMINAL_STATES } from "./job-history.js";
-import { renderJob, renderJobList, renderMissingJob } from "./job-panels.js";
+import { renderHistoryError, renderJob, renderJobList, renderMissingJob } from "./job-panels.js";
 import { drawPartitionMap } from "./partition-map.js";
 import { renderBreakdown, renderFaults } from "./time-panels.js";
 import { drawTimeline } from "./timeline.js";
@@ -24,20 +24,21 @@ function getFragmentValue(name) {
   return new URLSearchParams(location.hash.slice(1)).get(name);
 }
 
-/** Moves the token from the address bar to the storage that this page's tabs share. */
+/** Removes the token from the address bar. Once accepted, it is stored for this page's tabs. */
 function createClient() {
   const token = getFragmentValue("token");
   const storageKey = `token:${location.pathname}`;
-  if (token !== null) {
-    localStorage.setItem(storageKey, encodeURIComponent(token));
-    const job = getFragmentValue("job");
-    history.replaceState(
-      null,
-      "",
-      job === null ? location.pathname : `#${new URLSearchParams({ job })}`,
-    );
+  if (token === null) {
+    return new LeaderClient(localStorage.getItem(storageKey), () => {});
   }
-  return new LeaderClient(localStorage.getItem(storageKey));
+  const job = getFragmentValue("job");
+  history.replaceState(
+    null,
+    "",
+    job === null ? location.pathname : `#${new URLSearchParams({ job })}`,
+  );
+  const encodedToken = encodeURIComponent(token);
+  return new LeaderClient(encodedToken, () => localStorage.setItem(storageKey, encodedToken));
 }
 
 function findDefaultJob(jobs) {
@@ -77,12 +78,20 @@ async function refreshPage() {
     jobHistory = new JobHistory(job?.id);
     ranges = [];
   }
+  let historyError = null;
   if (job && !jobHistory.hasEnded) {
     const path = `jobs/${encodeURIComponent(job.id)}`;
     // Events are read first, so that the ranges of a job that has ended are final.
-    const page = await client.getDocument(`${path}/events?from=${jobHistory.nextIndex}`);
+    const page = await client
+      .getDocument(`${path}/events?from=${jobHistory.nextIndex}`)
+      .catch((error) => {
+        // Only this request reads storage. The next one fails too if the cause is the leader.
+        historyError = error;
+      });
     ranges = await client.getDocument(`${path}/partition_ranges`);
-    jobHistory.addPage(page);
+    if (page) {
+      jobHistory.addPage(page);
+    }
   }
   const nowMs = jobHistory.hasEnded
     ? jobHistory.endMs
@@ -91,6 +100,7 @@ async function refreshPage() {
   renderCluster(cluster, job);
   renderJobList(jobs, job, cluster.time_ms);
   renderMissingJob(job, requestedId);
+  renderHistoryError(historyError, jobHistory);
   if (job) {
     renderJob(job, jobHistory, ranges, cluster.workers, nowMs);
     renderBreakdown(job);

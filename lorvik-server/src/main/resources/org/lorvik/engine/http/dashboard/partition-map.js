@@ -8,16 +8,13 @@ const MAX_HEIGHT = 560;
 
 export function drawPartitionMap(chart, history, ranges, workers) {
   // The partitions of a suspended or preempted job have no worker.
-  const boxes = groupPartitions(
-    history,
-    ranges.filter((range) => range.worker),
-    workers,
-  );
-  if (!boxes.length) {
+  const assignedRanges = ranges.filter((range) => range.worker);
+  if (!assignedRanges.length) {
     chart.startFrame(24, "No partitions");
     chart.drawText("muted", "No partitions are assigned.", 0, 12);
     return;
   }
+  const boxes = groupPartitions(history, assignedRanges, workers);
   const maxCellCount = Math.max(1, ...boxes.map((box) => box.cells.length));
   const layout = computeLayout(chart.getWidth(), boxes.length, maxCellCount);
   chart.startFrame(layout.height, describeMap(boxes));
@@ -42,16 +39,20 @@ function groupPartitions(history, ranges, workers) {
       });
     }
   }
-  // The workers' current state says nothing about a job that has ended or not started.
-  for (const worker of history.hasEnded || !ranges.length ? [] : workers) {
-    if (worker.alive && (worker.job === history.jobId || boxes.has(worker.id))) {
+  // The workers' current state says nothing about a job that has ended.
+  const liveWorkers = history.hasEnded ? [] : workers.filter((worker) => worker.alive);
+  for (const worker of liveWorkers) {
+    if (worker.job === history.jobId || boxes.has(worker.id)) {
       getBox(worker.id).worker = worker;
     }
   }
+  const liveIds = new Set(liveWorkers.map((worker) => worker.id));
   for (const [id, partitions] of history.lostPartitions) {
+    if (liveIds.has(id)) {
+      continue;
+    }
     const box = getBox(id);
-    box.isLost =
-      !box.worker && box.cells.every((cell) => ["lost", "unrecovered"].includes(cell.state));
+    box.isLost = box.cells.every((cell) => ["lost", "unrecovered"].includes(cell.state));
     if (box.isLost && !box.cells.length) {
       box.cells = partitions.map(() => ({ state: "reassigned" }));
     }

@@ -52,7 +52,7 @@ export function renderFaults(history, nowMs) {
         "event lost",
         createElement("small", "", formatClockTime(fault.startMs)),
         createElement("strong", "", workers ? `Lost ${workers}` : "Recovery"),
-        createElement("span", "", describeCost(fault, history.pauses, nowMs)),
+        createElement("span", "", describeCost(fault, history, nowMs)),
       ),
       ...fault.recoveries.map((recovery) =>
         createElement("small", "assignments", describeRedo(recovery)),
@@ -63,15 +63,34 @@ export function renderFaults(history, nowMs) {
   document.getElementById("faults").parentElement.hidden = !rows.length;
 }
 
-function describeCost(fault, pauses, nowMs) {
+/** Returns the part of the time from `startMs` to `endMs` that any of `intervals` covers. */
+function measureCoverageMs(intervals, startMs, endMs) {
+  let coveredMs = 0;
+  let cursorMs = startMs;
+  for (const interval of intervals.toSorted((left, right) => left.startMs - right.startMs)) {
+    const intervalEndMs = Math.min(interval.endMs ?? endMs, endMs);
+    coveredMs += Math.max(0, intervalEndMs - Math.max(interval.startMs, cursorMs));
+    cursorMs = Math.max(cursorMs, intervalEndMs);
+  }
+  return coveredMs;
+}
+
+function formatParts(durationsByName) {
+  return Object.entries(durationsByName)
+    .filter(([, durationMs]) => durationMs > 0)
+    .map(([name, durationMs]) => `${name} ${formatDuration(durationMs)}`)
+    .join(", ");
+}
+
+function describeCost(fault, { pauses, outages }, nowMs) {
   const endMs = fault.endMs ?? nowMs;
-  const costMs = Math.max(0, endMs - fault.startMs - fault.usefulMs);
+  const measureMs = (intervals) => measureCoverageMs(intervals, fault.startMs, endMs);
+  const suspensions = pauses.filter((pause) => pause.isSuspension);
+  const suspendedMs = measureMs(suspensions);
+  const excludedMs = measureMs([...suspensions, ...outages]);
+  const costMs = Math.max(0, endMs - fault.startMs - fault.usefulMs - excludedMs);
   const parts = {
-    paused: sumValues(
-      pauses.map((pause) =>
-        Math.max(0, Math.min(pause.endMs ?? nowMs, endMs) - Math.max(pause.startMs, fault.startMs)),
-      ),
-    ),
+    paused: measureMs([...pauses, ...outages]) - excludedMs,
     reload: sumValues(fault.completions.map((event) => event.reload_ms)),
     redo: sumValues(fault.completions.map((event) => event.redo_ms)),
   };
@@ -80,11 +99,12 @@ function describeCost(fault, pauses, nowMs) {
   // The redo can include the interrupted superstep, which is not part of the cost.
   const deductionText =
     remainderMs < 0 ? `, less ${formatDuration(-remainderMs)} of normal superstep time` : "";
-  const partsText = Object.entries(parts)
-    .filter(([, durationMs]) => durationMs > 0)
-    .map(([name, durationMs]) => `${name} ${formatDuration(durationMs)}`)
-    .join(", ");
-  return `Cost ${formatDuration(costMs)}${fault.endMs ? "" : " so far"}${partsText && `: ${partsText}`}${deductionText}`;
+  const partsText = formatParts(parts);
+  const excludedText = formatParts({
+    suspended: suspendedMs,
+    "no leader": excludedMs - suspendedMs,
+  });
+  return `Cost ${formatDuration(costMs)}${fault.endMs ? "" : " so far"}${partsText && `: ${partsText}`}${deductionText}${excludedText && `. Not counted: ${excludedText}`}`;
 }
 
 function describeRedo({ epoch, assignments }) {

@@ -64,7 +64,7 @@ export function drawTimeline(chart, history, nowMs) {
     );
   }
   for (const outage of history.outages) {
-    drawBand(outage, "lost", describeEvent(outage.event)[1]);
+    drawBand(outage, "leaderless", describeEvent(outage.event)[1]);
   }
   for (const pause of pauses) {
     drawBand(
