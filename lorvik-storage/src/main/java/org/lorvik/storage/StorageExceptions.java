@@ -83,9 +83,10 @@ public final class StorageExceptions {
     Throwable reason = cause.getCause() instanceof PermanentStorageException inner ? inner : cause;
     boolean hasOwnMessage =
         reason instanceof PermanentStorageException || reason instanceof RejectedRequestException;
+    String description = String.valueOf(hasOwnMessage ? reason.getMessage() : reason);
+    // Hadoop's messages end with the server's stack trace, which the cause keeps.
     String message =
-        "cannot %s %s: %s"
-            .formatted(operation, location, hasOwnMessage ? reason.getMessage() : reason);
+        "cannot %s %s: %s".formatted(operation, location, description.split("\n\tat ", 2)[0]);
     return FailureClassifier.createException(location, message, cause);
   }
 }

@@ -94,6 +94,16 @@ class HdfsStorageTest extends StorageContract {
   }
 
   @Test
+  void errorOmitsStackTraceOfServer() throws IOException {
+    storage.writeFile(file, createContent(1));
+    cluster.getFileSystem().setQuota(new org.apache.hadoop.fs.Path(directory), 1, Long.MAX_VALUE);
+
+    assertThatThrownBy(() -> storage.writeFile(file + "-2", createContent(1)))
+        .hasMessageContaining("quota")
+        .hasMessageNotContaining("\tat ");
+  }
+
+  @Test
   void deniedAccessIsNotAnOutage() throws Exception {
     storage.writeFile(file, createContent(1));
     cluster
