@@ -159,6 +159,10 @@ public final class ReplicatedLog implements AutoCloseable {
               .formatted(
                   options.memberId(), options.directory(), StallDetector.DISK_FAILURE_SECONDS));
     }
+    Optional<String> lostEntries = findLostEntries();
+    if (lostEntries.isPresent()) {
+      return lostEntries;
+    }
     Optional<String> outage = Optional.empty();
     if (commitGuard.isAwaitingMark()) {
       outage = marks.findOutage();
@@ -285,15 +289,37 @@ public final class ReplicatedLog implements AutoCloseable {
     }
     try {
       return method == RaftRpc.GET_STATE
-          ? new MemberState(
-                  identity.hasJoined(),
-                  voteGuard.raiseBounds(server.getBounds()),
-                  listCurrentMembers())
-              .encodeState()
+          ? getLocalState().encodeState()
           : rpc.handleCall(method, request);
     } finally {
       callPermits.release();
     }
+  }
+
+  private MemberState getLocalState() {
+    VoteGuard.Bounds logBounds = server.getBounds();
+    return new MemberState(
+        identity.hasJoined(),
+        voteGuard.lacksMarkedEntry(logBounds),
+        voteGuard.raiseBounds(logBounds),
+        listCurrentMembers());
+  }
+
+  /** Returns the remedy if all members answer, and none can be elected with its log. */
+  private Optional<String> findLostEntries() {
+    long otherCount = monitor.listStates().stream().filter(MemberState::lacksMarkedEntry).count();
+    if (otherCount == 0
+        || otherCount < options.getMemberCount() - 1
+        || !voteGuard.lacksMarkedEntry(server.getBounds())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("no leader can be elected: entry %d was committed, but every coordinator's log ends before"
+                + " it; restore the latest directory of one coordinator, or stop all of them and"
+                + " delete %s to accept the loss")
+            .formatted(
+                voteGuard.raiseBounds(server.getBounds()).entry().getIndex(),
+                options.getMarkLocation()));
   }
 
   /** Returns the members that have caught up, or none unless this one leads and can commit. */
@@ -398,8 +424,14 @@ public final class ReplicatedLog implements AutoCloseable {
   }
 
   private void monitorProgress() {
+    boolean hadLostEntries = false;
     try {
       while (!isClosed) {
+        Optional<String> lostEntries = findLostEntries();
+        if (lostEntries.isPresent() && !hadLostEntries) {
+          LOGGER.error("{}", lostEntries.get());
+        }
+        hadLostEntries = lostEntries.isPresent();
         boolean wasStalled = stallDetector.isDiskStalled();
         stallDetector.addSample(sampleProgress());
         if (!wasStalled && stallDetector.isDiskStalled()) {

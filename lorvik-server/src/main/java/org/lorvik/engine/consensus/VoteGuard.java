@@ -111,6 +111,11 @@ final class VoteGuard {
     return restored == null ? logBounds : logBounds.selectLater(restored);
   }
 
+  /** Returns whether the log ends before the restored entry. */
+  boolean lacksMarkedEntry(Bounds logBounds) {
+    return !raiseBounds(logBounds).entry().equals(logBounds.entry());
+  }
+
   /** Throws unless this member may support the candidate, which may be itself. */
   void checkCandidate(RequestVoteRequestProto request) throws IOException {
     checkRestored();

@@ -59,13 +59,17 @@ class ConsensusCodecTest {
   @Property(tries = 100, seed = "1")
   void decodesEncodedState(
       @ForAll boolean hasJoined,
+      @ForAll boolean lacksMarkedEntry,
       @ForAll long term,
       @ForAll long index,
       @ForAll @Size(max = 5) Set<String> ids)
       throws IOException {
     var state =
         new MemberState(
-            hasJoined, new VoteGuard.Bounds(TermIndex.valueOf(term, index), term + 1), ids);
+            hasJoined,
+            lacksMarkedEntry,
+            new VoteGuard.Bounds(TermIndex.valueOf(term, index), term + 1),
+            ids);
     assertThat(MemberState.decodeState(ByteBuffer.wrap(state.encodeState()))).isEqualTo(state);
   }
 

@@ -56,10 +56,46 @@ class DamagedDiskTest {
               laggingMember.log().getRefusedCandidateCount() >= OBSERVED_VOTE_REQUEST_COUNT
                   || cluster.streamLeaders().findAny().isPresent());
       assertThat(cluster.streamLeaders()).isEmpty();
+      assertThat(laggingMember.log().findCommitFailure()).isEmpty();
 
       cluster.startMember(leader.id());
       cluster.commitEntries(1);
       cluster.awaitConvergence();
+    }
+  }
+
+  @Test
+  void membersThatAllLackMarkedEntryNameRemedy() throws Exception {
+    try (var cluster = new TestCluster(root)) {
+      List<String> ids = List.of("c0", "c1", "c2");
+      cluster.startMembers(3);
+      cluster.commitEntries(1);
+      cluster.stopMembers();
+      for (String id : ids) {
+        cluster.copyDirectory(id, id + "-backup");
+        cluster.startMember(id);
+      }
+      cluster.commitEntries(5);
+      cluster.stopMembers();
+      for (String id : ids) {
+        cluster.deleteDirectory(id);
+        cluster.copyDirectory(id + "-backup", id);
+        cluster.startMember(id);
+      }
+
+      String markDirectory = "file:/m/consensus/" + cluster.clusterId;
+      ReplicatedLog log = cluster.getMember("c0").log();
+      waitUntil(
+          "c0 names the remedy",
+          () -> log.findCommitFailure().orElse("").contains("delete " + markDirectory + " "));
+      assertThat(cluster.streamLeaders()).isEmpty();
+
+      cluster.stopMembers();
+      cluster.volume.deleteRecursively(markDirectory);
+      for (String id : ids) {
+        cluster.startMember(id);
+      }
+      cluster.commitEntries(1);
     }
   }
 
