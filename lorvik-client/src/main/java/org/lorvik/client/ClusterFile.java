@@ -43,8 +43,10 @@ public record ClusterFile(
   public static final String FILE_NAME = "cluster.json";
 
   private static final List<String> BOOLEAN_FIELDS = List.of("tls", "plain_frames");
-  private static final List<String> OTHER_FIELDS =
-      List.of("format_version", "id", "secret", "storage", "coordinators");
+  private static final List<String> CLUSTER_FIELDS =
+      List.of("format_version", "id", "secret", "storage", "coordinators", "tls", "plain_frames");
+  private static final List<String> COORDINATOR_FIELDS =
+      List.of("id", "host", "worker_port", "raft_port", "http_port");
 
   /** One coordinator's listening addresses. */
   public record Coordinator(String id, String host, int workerPort, int raftPort, int httpPort) {
@@ -140,20 +142,34 @@ public record ClusterFile(
   private static void checkFields(String text) throws IOException {
     try (var reader = new JsonReader(new StringReader(text))) {
       reader.setStrictness(Strictness.LENIENT);
-      Set<String> names = new HashSet<>();
-      reader.beginObject();
-      while (reader.hasNext()) {
-        String name = reader.nextName();
-        if (!names.add(name)) {
-          throw new IllegalArgumentException("the field " + name + " is repeated");
-        } else if (!BOOLEAN_FIELDS.contains(name) && !OTHER_FIELDS.contains(name)) {
-          throw new IllegalArgumentException("the field " + name + " is unknown");
-        } else if (BOOLEAN_FIELDS.contains(name) && reader.peek() != JsonToken.BOOLEAN) {
-          throw new IllegalArgumentException(name + " must be true or false, without quotes");
+      checkObject(reader, CLUSTER_FIELDS);
+    }
+  }
+
+  private static void checkObject(JsonReader reader, List<String> knownNames) throws IOException {
+    Set<String> names = new HashSet<>();
+    reader.beginObject();
+    while (reader.hasNext()) {
+      String name = reader.nextName();
+      String path = reader.getPath().substring("$.".length());
+      if (!names.add(name)) {
+        throw new IllegalArgumentException("the field " + path + " is repeated");
+      } else if (!knownNames.contains(name)) {
+        throw new IllegalArgumentException("the field " + path + " is unknown");
+      } else if (BOOLEAN_FIELDS.contains(name) && reader.peek() != JsonToken.BOOLEAN) {
+        throw new IllegalArgumentException(name + " must be true or false, without quotes");
+      }
+      if (name.equals("coordinators")) {
+        reader.beginArray();
+        while (reader.hasNext()) {
+          checkObject(reader, COORDINATOR_FIELDS);
         }
+        reader.endArray();
+      } else {
         reader.skipValue();
       }
     }
+    reader.endObject();
   }
 
   /** Returns the HTTP API's bearer token, which does not reveal {@code secret}. */

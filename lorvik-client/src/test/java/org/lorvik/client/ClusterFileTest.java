@@ -32,6 +32,14 @@ class ClusterFileTest {
         .hasMessageContaining(expectedMessage);
   }
 
+  @ParameterizedTest
+  @CsvSource({"bind_host, unknown", "tls, unknown", "host, repeated"})
+  void refusesAmbiguousFieldOfCoordinator(String name, String expectedProblem) {
+    assertThatThrownBy(() -> readCluster("\"tls\": true", "\"%s\": \"a\",".formatted(name)))
+        .isInstanceOf(LorvikException.class)
+        .hasMessageEndingWith("the field coordinators[0].%s is %s", name, expectedProblem);
+  }
+
   @Test
   void keepsIdWithOtherCoordinators() throws IOException {
     ClusterFile cluster = readCluster("\"id\": \"0123456789abcdef\", \"tls\": true");
@@ -40,12 +48,16 @@ class ClusterFileTest {
   }
 
   private ClusterFile readCluster(String fields) throws IOException {
+    return readCluster(fields, "");
+  }
+
+  private ClusterFile readCluster(String fields, String coordinatorFields) throws IOException {
     String text =
         """
         {"format_version": 1, "secret": "s", "storage": "file:/s", %s, "coordinators":
-          [{"id": "c0", "host": "h", "http_port": 1, "worker_port": 2, "raft_port": 3}]}
+          [{"id": "c0", %s "host": "h", "http_port": 1, "worker_port": 2, "raft_port": 3}]}
         """
-            .formatted(fields);
+            .formatted(fields, coordinatorFields);
     return ClusterFile.readFile(Files.writeString(directory.resolve("file.json"), text));
   }
 }

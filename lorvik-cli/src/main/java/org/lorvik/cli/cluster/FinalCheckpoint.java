@@ -25,8 +25,11 @@ public final class FinalCheckpoint {
       throws IOException, InterruptedException {
     Set<String> liveIds = directory.findLiveProcesses().keySet();
     long workerCount = liveIds.stream().filter(ClusterDirectory::isWorker).count();
-    if (workerCount == 0 || workerCount == liveIds.size()) {
+    if (workerCount == 0) {
       return Optional.empty();
+    }
+    if (workerCount == liveIds.size()) {
+      return Optional.of("no coordinator is running, so no checkpoint can be taken");
     }
     try {
       return pollLeader(

@@ -38,6 +38,8 @@ final class JarStore {
 
   private final Storage storage;
   private final String directory;
+  // Matches an upload also in an earlier storage location of this cluster.
+  private final Pattern locationPattern;
   private final Map<String, Integer> unusedSweepCounts = new HashMap<>();
   private int activeUploadCount;
 
@@ -50,6 +52,8 @@ final class JarStore {
             Sha256.computeHex(("lorvik-jars:" + cluster.secret()).getBytes(UTF_8))
                 .substring(0, 16));
     this.directory = Locations.normalizeLocation(cluster.storage()) + "/jars/" + clusterId;
+    locationPattern =
+        Pattern.compile(".*/jars/" + clusterId + "/(?:\\d+-)?(" + HASH_PATTERN + ")\\.jar");
   }
 
   /** Returns the jar's location. {@code expectedHash} is its SHA-256 in hexadecimal. */
@@ -63,6 +67,7 @@ final class JarStore {
     // A repeated submission must name the same location as its job.
     String location =
         usedLocations.stream()
+            .filter(used -> Locations.isWithin(used, directory))
             .filter(used -> findHash(used).equals(Optional.of(expectedHash)))
             .findFirst()
             .orElse(directory + "/" + term + "-" + expectedHash + ".jar");
@@ -89,9 +94,7 @@ final class JarStore {
   }
 
   private Optional<String> findHash(String location) {
-    Matcher matcher =
-        Pattern.compile(Pattern.quote(directory) + "/(?:\\d+-)?(" + HASH_PATTERN + ")\\.jar")
-            .matcher(location);
+    Matcher matcher = locationPattern.matcher(location);
     return matcher.matches() ? Optional.of(matcher.group(1)) : Optional.empty();
   }
 

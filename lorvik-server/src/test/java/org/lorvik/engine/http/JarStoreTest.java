@@ -39,6 +39,16 @@ final class JarStoreTest {
   }
 
   @Test
+  void recognizesButDoesNotReuseUploadInEarlierStorage() throws IOException {
+    String jar = uploadJar(store, 1);
+    String earlierJar = jar.replace("/jars/", "/earlier/jars/");
+
+    assertThat(store.isSameJar(earlierJar, jar)).isTrue();
+    assertThat(store.isSameJar(uploadJar(createStore("other secret"), 1), jar)).isFalse();
+    assertThat(uploadJar(store, 1, /* term= */ 1, List.of(earlierJar))).isEqualTo(jar);
+  }
+
+  @Test
   void sweepKeepsActiveUpload() throws IOException {
     InputStream content =
         new InputStream() {
