@@ -1,7 +1,6 @@
 package org.lorvik.cli.cluster;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
+import org.lorvik.engine.process.MachineMemory;
 
 /**
  * Divides the memory of a machine, or of its cgroup, among its workers' heaps and off-heap limits.
@@ -20,9 +19,7 @@ public record MemoryBudget(long machineBytes, int workerCount) {
   private static final long PARQUET_HEAP_BYTES = 1L << 30;
 
   public static MemoryBudget measureMachine(int workerCount) {
-    return new MemoryBudget(
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
-        workerCount);
+    return new MemoryBudget(MachineMemory.measureTotalBytes(), workerCount);
   }
 
   /** Returns the default off-heap limit of a worker whose maximum heap is {@code heapBytes}. */

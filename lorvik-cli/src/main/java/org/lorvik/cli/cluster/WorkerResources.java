@@ -3,6 +3,7 @@ package org.lorvik.cli.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.lorvik.engine.process.MachineMemory;
 import org.lorvik.engine.process.WorkerProcess;
 
 /** What one worker may use. In a request, 0 selects the default. */
@@ -22,7 +23,7 @@ public record WorkerResources(
   /** Returns the defaults of a worker that runs in this JVM, and has the machine to itself. */
   public static WorkerResources computeDefaults(Path dataDirectory) throws IOException {
     long memoryBytes =
-        MemoryBudget.measureMachine(1).getOffHeapBytes(Runtime.getRuntime().maxMemory());
+        MemoryBudget.measureMachine(1).getOffHeapBytes(MachineMemory.measureHeapBytes());
     return computeShare(1, memoryBytes, dataDirectory, dataDirectory);
   }
 

@@ -1,8 +1,6 @@
 package org.lorvik.engine.process;
 
-import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -134,8 +132,8 @@ public final class WorkerProcess implements AutoCloseable {
   /** Heartbeats report the file's capacity, and must not wait for a hung disk. */
   private EvictionFile openSpillFile(WorkerDirectory directory, WorkerOptions options) {
     long unusedBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-            - Runtime.getRuntime().maxMemory()
+        MachineMemory.measureTotalBytes()
+            - MachineMemory.measureHeapBytes()
             - options.memoryBytes();
     // The property lets a test or benchmark act as on a small machine.
     long cacheBytes = Long.getLong("lorvik.spillCacheBytes", unusedBytes);
