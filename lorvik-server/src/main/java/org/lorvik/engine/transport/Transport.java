@@ -302,6 +302,8 @@ public final class Transport implements AutoCloseable {
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         if (USES_EPOLL) {
           channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+          // Linux restarts the timer with this interval after each probe, also an answered one.
+          channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_IDLE_SECONDS);
           channel
               .config()
               .setOption(EpollChannelOption.TCP_USER_TIMEOUT, getSendTimeoutMillis(protocol));
