@@ -8,7 +8,7 @@ import java.util.UUID;
 
 /**
  * A job to submit. Submitting one instance twice runs it once, because it keeps its submission key.
- * Locations are absolute and have a scheme, such as {@code file:/data/edges.txt}.
+ * A location is an absolute path or has a scheme, such as {@code file:/data/edges.txt}.
  */
 public final class JobRequest {
   public static final List<String> RECOVERY_STRATEGIES =

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxWorkers the job's limit, or null if it uses all workers that it can get
  * @param superstep the last completed superstep, or -1 before the first
  * @param checkpointSuperstep the last committed checkpoint, or null before the first
- * @param action {@code run}, {@code import} or {@code generate}
+ * @param action {@code run}, {@code import}, {@code generate}, {@code contract}, {@code update} or
+ *     {@code export}
  * @param program the vertex program's class name, for {@code run}
  * @param input the input's location, except for {@code generate}
  * @param options the specification's other fields that are set, by their path in the action
