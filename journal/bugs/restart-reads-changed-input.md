@@ -9,4 +9,6 @@
 - **Cost and limits.** One durable write per long listing. A restart fails if a Delta table has gained files. A job whose import an earlier release finished fails if its graph is damaged later. A job of 0.1.0 has no versions, and is not checked.
 
 **A tester's finds.** A restarted `graph update` planned no step for a change list that had become an empty write, so its pin was never compared. The first plan now checks that every pinned list has a step (`data/restart_skips_emptied_changes`).
-Still open: damaged runs restart all stages, also if the imported graph is intact. That fails a job whose import an earlier release has finished (`operator/power_loss_after_upgrade_fails_job`).
+Damaged runs restarted all stages, also if the imported graph was intact, which failed a job whose import an earlier release had finished. A restart now keeps the failed stage's state and topics.
+A job with incomplete pins continues from the finished graph or step in that state, as after the upgrade itself (`InputPinsTest.upgradeKeepsAnImportedGraph`, `StageResultsTest`, `operator/power_loss_after_upgrade_fails_job`).
+Other jobs still read their input again, which also repairs a damaged graph.

@@ -1,6 +1,6 @@
 """A job that 950fe023 has imported must survive a power loss during a layout after the upgrade.
 
-Damaged runs restart all stages, which InputPins refuses, since that release kept no versions of a finished import.
+Damaged runs restart all stages, but that release kept no versions of a finished import, so the job must keep its graph.
 --control stays on 950fe023.
 """
 

@@ -114,8 +114,9 @@ public final class GraphPreparation implements StageRunner {
     PreparationTask firstPlanner = createPlanner(context, PreparationState.getDefaultInstance());
     InputPins pins = loadPins(context, finishedStage);
     NextStep next;
-    if (finishedStage.getTaskCount() == 0) {
-      pins.checkComplete();
+    if (finishedStage.getTaskCount() == 0 && !pins.isComplete()) {
+      next = planAfterUpgrade(firstPlanner, skipMerge(loadState(context, finishedStage)), pins);
+    } else if (finishedStage.getTaskCount() == 0) {
       next = JobPlanner.planFirstStage(firstPlanner);
       if (next instanceof NextStep.RunStage(var firstState)) {
         pins.checkChangeLists(firstState);
@@ -179,7 +180,9 @@ public final class GraphPreparation implements StageRunner {
     return (state.hasDerivation() ? reader.setDerivation(state.getDerivation()) : reader).build();
   }
 
-  /** Plans the unfinished import, table, layout or step of a state of another version again. */
+  /**
+   * Plans the unfinished import, table, layout or step of {@code state} again, without its runs.
+   */
   private static NextStep planAfterUpgrade(
       PreparationTask planner, PreparationState state, InputPins pins) throws IOException {
     if (state.hasDerivation()) {
@@ -193,7 +196,7 @@ public final class GraphPreparation implements StageRunner {
       pins.checkReading(state);
       return LayoutPlanner.planLayouts(planner, state.getGraph());
     }
-    pins.checkReading(state.toBuilder().clearGraph());
+    pins.checkComplete();
     return JobPlanner.planFirstStage(planner);
   }
 

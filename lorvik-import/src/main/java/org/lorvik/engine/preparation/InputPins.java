@@ -91,9 +91,14 @@ final class InputPins {
     }
   }
 
+  /** Returns whether every input that the job has read is pinned. */
+  boolean isComplete() throws IOException {
+    return !getPins().getIsIncomplete();
+  }
+
   /** Fails a job that cannot read all its inputs again. */
   void checkComplete() throws IOException {
-    if (getPins().getIsIncomplete()) {
+    if (!isComplete()) {
       throw createUnpinnedException();
     }
   }

@@ -128,7 +128,9 @@ class InputPinsTest {
 
     Stage restart = createRestart(runToLastStage(earlier));
 
-    assertThatThrownBy(() -> runToLastStage(restart)).hasMessageContaining("earlier release");
+    assertThat(runToLastStage(restart).getName()).isEqualTo(earlier.getName());
+    assertThatThrownBy(() -> runToLastStage(restart.toBuilder().clearState().build()))
+        .hasMessageContaining("earlier release");
   }
 
   private void startJob(String action) throws IOException {
@@ -201,7 +203,10 @@ class InputPinsTest {
   }
 
   private static Stage createRestart(Stage failed) {
-    return Stage.newBuilder().setPinnedInputs(failed.getPinnedInputs()).build();
+    return Stage.newBuilder()
+        .setPinnedInputs(failed.getPinnedInputs())
+        .setState(failed.getState())
+        .build();
   }
 
   private static Stage convertToEarlierRelease(Stage stage) throws IOException {

@@ -77,7 +77,7 @@ public final class SourceTopics {
       return plan;
     }
     List<String> topics =
-        finishedStage.getTaskCount() == 0 && requirements.getSourceTopicsCount() == 0
+        finishedStage.getState().isEmpty() && requirements.getSourceTopicsCount() == 0
             ? readTopics(
                 context.storage(),
                 context.spec().getRun().getProgram(),

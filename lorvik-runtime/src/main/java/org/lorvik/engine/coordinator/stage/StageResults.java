@@ -68,6 +68,10 @@ final class StageResults {
     if (failed.hasPinnedInputs() || first.getTaskCount() == 0) {
       copyPins(failed, stage);
     }
+    if (first.getTaskCount() == 0) {
+      // A job that cannot read its input again continues from the finished graph in this state.
+      stage.setState(failed.getState()).clearSourceTopics().addAllSourceTopics(failed.getSourceTopicsList());
+    }
     return stage.build();
   }
 

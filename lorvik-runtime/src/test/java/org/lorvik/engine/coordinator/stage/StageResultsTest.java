@@ -2,7 +2,9 @@ package org.lorvik.engine.coordinator.stage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
+import org.lorvik.engine.proto.PinnedInputs;
 import org.lorvik.engine.proto.Stage;
 import org.lorvik.engine.proto.TaskOutput;
 
@@ -31,6 +33,21 @@ class StageResultsTest {
     assertThat(StageResults.getRestartStage(third)).isEqualTo(first);
     assertThat(StageResults.linkStage(third, Stage.getDefaultInstance()))
         .isEqualTo(Stage.newBuilder().setRestartCount(1).setChainNumber(1).build());
+  }
+
+  @Test
+  void restartOfAllStagesKeepsStateOfFailedStage() {
+    Stage failed =
+        Stage.newBuilder()
+            .setTaskCount(2)
+            .addSourceTopics("news")
+            .setState(ByteString.copyFromUtf8("state"))
+            .setPinnedInputs(PinnedInputs.newBuilder().setIsIncomplete(true))
+            .build();
+
+    assertThat(StageResults.linkRestart(failed, Stage.getDefaultInstance()))
+        .isEqualTo(
+            failed.toBuilder().clearTaskCount().setRestartCount(1).setChainNumber(1).build());
   }
 
   private static TaskOutput createOutput(int taskIndex, long holder, boolean hasLocalFiles) {
