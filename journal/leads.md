@@ -18,7 +18,6 @@ Models found these by reading the code, or saw them once. The README's known iss
 
 ## Failed jobs and dead processes
 
-- A `pagerank` on string ids that is upgraded during "build rows" must import again, and fails, since its graph has no edge lists.
 - Every S3 read fails behind a proxy that omits `Content-Length`.
 - The count of a partition's exits resets at a leader change. An exit that takes the whole machine never counts.
 - The spill file's peak varies by up to a quarter between runs, so a job near its budget fails only sometimes. A cancelled job's spill file may use up the next job's budget.
