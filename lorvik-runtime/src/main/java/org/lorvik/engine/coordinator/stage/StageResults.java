@@ -70,7 +70,10 @@ final class StageResults {
     }
     if (first.getTaskCount() == 0) {
       // A job that cannot read its input again continues from the finished graph in this state.
-      stage.setState(failed.getState()).clearSourceTopics().addAllSourceTopics(failed.getSourceTopicsList());
+      stage
+          .setState(failed.getState())
+          .clearSourceTopics()
+          .addAllSourceTopics(failed.getSourceTopicsList());
     }
     return stage.build();
   }
