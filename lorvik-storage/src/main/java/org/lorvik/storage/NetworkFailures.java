@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +23,12 @@ final class NetworkFailures {
   private static final long MIN_FAILURE_INTERVAL_MILLIS = 10_000;
   private static final long EXPIRY_MILLIS = 30_000;
   private static final int MAX_CAUSE_DEPTH = 32;
+
+  /** An HDFS writer has given up on its DataNodes. These exceptions have no type and no cause. */
+  private static final Pattern PIPELINE_FAILURE =
+      Pattern.compile(
+          "[1-9]\\d* node\\(s\\) are excluded|All datanodes .* are bad|Unable to create new block"
+              + "|Could not get block locations|Failed to replace a bad datanode");
 
   /** A backend may answer one kind of request but not another, as HDFS without DataNodes does. */
   private record Key(String scheme, String authority, String verb) {
@@ -97,6 +104,7 @@ final class NetworkFailures {
                     || cause instanceof SocketException
                     || cause instanceof UnknownHostException
                     // HDFS reports unreachable DataNodes without a cause.
-                    || cause.getClass().getSimpleName().equals("BlockMissingException"));
+                    || cause.getClass().getSimpleName().equals("BlockMissingException")
+                    || PIPELINE_FAILURE.matcher(String.valueOf(cause.getMessage())).find());
   }
 }

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NetworkFailuresTest {
   private final IOException timeout = new IOException(new SocketTimeoutException());
@@ -46,6 +48,19 @@ class NetworkFailuresTest {
     failures.recordFailure(createCall("bucket"), "write", new IOException("SlowDown"));
 
     assertThat(failures.listFailingCalls(List.of())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "There are 3 datanode(s) running and 3 node(s) are excluded in this operation., 1",
+    "There are 0 datanode(s) running and 0 node(s) are excluded in this operation., 0",
+    "All datanodes [DatanodeInfoWithStorage[10.0.0.1:9866]] are bad. Aborting..., 1",
+    "Unable to create new block., 1"
+  })
+  void countsUnreachableDataNodesOfWriter(String message, int expectedCallCount) {
+    failures.recordFailure(
+        createCall("bucket"), "commit", new IOException(new IOException(message)));
+    assertThat(failures.listFailingCalls(List.of())).hasSize(expectedCallCount);
   }
 
   private static BlockingCall createCall(String bucket) {
