@@ -9,4 +9,4 @@ A worker's success says nothing about the other coordinators, and each leader ch
 
 **Tests.** The script, `coordinators/hung_storage_of_coordinators`, `StallFailoverTest` (simulator, with slow calls).
 
-**Cost and limits.** Up to one needless leader change per coordinator. If a coordinator that has yielded is elected again and its mount hangs, those jobs wait until it is stopped.
+**Cost and limits.** Up to one needless leader change per coordinator. If a coordinator that has yielded is elected again and its mount hangs, those jobs waited until it was stopped, which is [fixed](leader-keeps-failing-storage.md).

@@ -64,6 +64,11 @@ public final class Locations {
     return location.split("/", 4)[2];
   }
 
+  /** Returns the scheme, and for HDFS the NameNode. All buckets have one endpoint. */
+  public static String getServer(String location) {
+    return location.replaceFirst("(?s)^(hdfs://[^/]*|[^:]*).*", "$1");
+  }
+
   /** Returns the path of a {@code scheme://authority/path} location, without a leading slash. */
   public static String getRelativePath(String location) {
     String[] components = location.split("/", 4);

@@ -3,6 +3,7 @@ package org.lorvik.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.testing.simulator.EventQueue.SECOND;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,32 @@ class StallFailoverTest {
     runEventsUntil(DURATION);
     assertThat(getState()).isEqualTo(JobState.PAUSED);
     assertThat(cluster.getEventCount("leader change")).isBetween(1, 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"READ, 400, 1", "WRITE, 400, 1", "READ, 45, 0"})
+  void leaderYieldsIfItsRequestsKeepFailing(
+      Operation operation, int failingSeconds, int expectedChangeCount) {
+    submitJob();
+    // The first failed request to a server may belong to no job.
+    List<BlockingCall> calls = BlockedIoTest.createCalls(operation, "mem:/other/file", 0);
+    List<String> probedLocations = new ArrayList<>();
+    cluster.storage.requestListener = (_, location) -> probedLocations.add(location);
+    getLeader()
+        .process
+        .blockExecutor(
+            ExecutorKind.CONCURRENT,
+            DURATION,
+            () -> {
+              long seconds = Math.min(failingSeconds, cluster.queue.getTime() / SECOND);
+              calls.getFirst().setFailureCount(1 + (int) seconds / 10);
+              return calls;
+            });
+    runEventsUntil(100 * SECOND);
+    assertThat(cluster.getEventCount("leader change")).isEqualTo(expectedChangeCount);
+    assertThat(getState() == JobState.COMPLETED).isEqualTo(expectedChangeCount > 0);
+    assertThat(probedLocations.stream().anyMatch(location -> location.startsWith("mem:/other")))
+        .isEqualTo(operation == Operation.READ);
   }
 
   /** Its work waits for {@code DURATION}, in calls that each take {@code callDuration}. */

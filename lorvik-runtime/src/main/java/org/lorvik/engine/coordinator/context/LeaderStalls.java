@@ -32,6 +32,7 @@ public final class LeaderStalls {
   private final Supplier<List<BlockingCall>> pendingCalls;
   private final CallTimeouts timeouts = new CallTimeouts();
   private List<BlockingCall> overdueCalls = List.of();
+  private List<BlockingCall> failingCalls = List.of();
   private long nextCheckMillis = Long.MIN_VALUE;
 
   public LeaderStalls(Supplier<List<BlockingCall>> pendingCalls) {
@@ -44,11 +45,13 @@ public final class LeaderStalls {
     if (isDue) {
       nextCheckMillis = nowMillis + CHECK_INTERVAL_MILLIS;
       timeouts.updateCalls(pendingCalls.get(), CHECK_INTERVAL_MILLIS);
-      overdueCalls =
+      List<BlockingCall> calls =
           timeouts.getRemainingMillisByCall().entrySet().stream()
-              .filter(entry -> entry.getValue() <= 0 && entry.getKey().getFailureCount() == 0)
+              .filter(entry -> entry.getValue() <= 0)
               .map(Map.Entry::getKey)
               .toList();
+      overdueCalls = calls.stream().filter(call -> call.getFailureCount() == 0).toList();
+      failingCalls = calls.stream().filter(call -> call.getFailureCount() > 0).toList();
     }
     return isDue;
   }
@@ -56,6 +59,11 @@ public final class LeaderStalls {
   /** Returns the oldest call first. */
   public List<BlockingCall> getOverdueCalls() {
     return overdueCalls;
+  }
+
+  /** Returns the calls whose retries have had network errors for longer than their timeout. */
+  public List<BlockingCall> getFailingCalls() {
+    return failingCalls;
   }
 
   /** Returns how long the leader has run since the timeout of the overdue {@code call}. */

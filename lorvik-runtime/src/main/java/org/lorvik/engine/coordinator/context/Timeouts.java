@@ -55,6 +55,9 @@ public final class Timeouts {
   // Where many workers share a core, their calls wait for locks whose holders wait for the CPU.
   public static final int STALL_GRACE_FACTOR = 3;
 
+  /** Until a coordinator steps down again for a job that has not progressed since the last time. */
+  public static final Backoff STEP_DOWN_BACKOFF = new Backoff(600_000, 2, 86_400_000);
+
   /** How long a worker waits for disk space before its job pauses. */
   public static final long DISK_WAIT_GRACE_MILLIS = 3000;
 

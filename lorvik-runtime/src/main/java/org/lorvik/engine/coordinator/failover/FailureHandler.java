@@ -53,7 +53,8 @@ public final class FailureHandler {
             cluster, workers, network.getCoordinatorId(), network.getCoordinatorCount());
     this.linkPolicy = new LinkFaultPolicy(cluster, workers);
     this.resourcePolicy =
-        new ResourceFaultPolicy(cluster, history, workers.getHeartbeats().getTimeoutMillis());
+        new ResourceFaultPolicy(
+            cluster, history, context::getNowMillis, workers.getHeartbeats().getTimeoutMillis());
     this.health = new HealthMonitor(context, cluster, network, workers, this::handleFailure);
   }
 

@@ -6,6 +6,7 @@ import org.lorvik.engine.job.ResolvedLocations;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.storage.InputNames;
+import org.lorvik.storage.Locations;
 
 /** Detects that a job's tasks wait for its inputs, which other jobs may not need. */
 public final class InputOutage {
@@ -20,7 +21,7 @@ public final class InputOutage {
             .filter(location -> !location.isEmpty())
             .map(InputNames::getFixedPrefix)
             .toList();
-    this.clusterServer = getServer(storageLocation);
+    this.clusterServer = Locations.getServer(storageLocation);
     this.stalls = stalls;
   }
 
@@ -39,12 +40,7 @@ public final class InputOutage {
     hasFailedRequest |=
         failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE
             && prefixes.stream()
-                .filter(prefix -> !getServer(prefix).equals(clusterServer))
+                .filter(prefix -> !Locations.getServer(prefix).equals(clusterServer))
                 .anyMatch(failure.getMessage()::contains);
-  }
-
-  /** Returns the scheme, and for HDFS the NameNode. All buckets have one endpoint. */
-  private static String getServer(String location) {
-    return location.replaceFirst("(?s)^(hdfs://[^/]*|[^:]*).*", "$1");
   }
 }

@@ -1,6 +1,7 @@
 package org.lorvik.engine.coordinator.failover;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.lorvik.engine.coordinator.context.Timeouts;
 import org.lorvik.engine.coordinator.failover.Decision.ClusterDecision;
 import org.lorvik.engine.coordinator.failover.Decision.Evict;
@@ -12,7 +13,10 @@ import org.lorvik.engine.coordinator.metadata.ClusterState;
 
 /** Replaces a process whose storage, disk or memory is unusable, although that of others works. */
 record ResourceFaultPolicy(
-    ClusterState cluster, StepDownHistory history, long heartbeatTimeoutMillis) {
+    ClusterState cluster,
+    StepDownHistory history,
+    LongSupplier clockMillis,
+    long heartbeatTimeoutMillis) {
   List<ClusterDecision> decideResponse(ResourceReport report) {
     return switch (report) {
       case WorkerCallStalled stall
@@ -23,13 +27,12 @@ record ResourceFaultPolicy(
               && canRunJobOn(stall.healthyCount()) ->
           List.of(
               Evict.forAccessFault(stall.worker().getIncarnation(), "it " + stall.description()));
-      // Once for the jobs that exist, since their storage may hang for every coordinator.
       case LeaderCallStalled stall
           when stall.confirmedMillis() >= Timeouts.STALL_GRACE_MILLIS
-              && stall.jobNumber() > history.lastStalledJobNumber -> {
-        history.lastStalledJobNumber = cluster.getLastJobNumber();
+              && history.tryRecordStepDown(
+                  stall.job(), cluster.getUnfinishedJobs(), clockMillis.getAsLong()) -> {
         String cause =
-            "a call to %s does not return, although it does on a worker"
+            "a call to %s does not succeed, although it does on a worker"
                 .formatted(stall.description());
         yield List.of(new StepDown(cause, /* isIsolated= */ false));
       }

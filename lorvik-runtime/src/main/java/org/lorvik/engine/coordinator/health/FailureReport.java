@@ -2,6 +2,7 @@ package org.lorvik.engine.coordinator.health;
 
 import java.util.List;
 import java.util.Set;
+import org.lorvik.engine.coordinator.metadata.ReplicatedJob;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.WorkerInfo;
 
@@ -113,8 +114,8 @@ public sealed interface FailureReport {
       WorkerInfo worker, String description, long confirmedMillis, int healthyCount)
       implements ResourceReport {}
 
-  /** The leader's call has not returned for {@code confirmedMillis} since a worker's has. */
-  record LeaderCallStalled(long jobNumber, String description, long confirmedMillis)
+  /** The leader's call has not succeeded for {@code confirmedMillis} since a worker's has. */
+  record LeaderCallStalled(ReplicatedJob job, String description, long confirmedMillis)
       implements ResourceReport {}
 
   /** A worker has reported a failure, which nothing has probed yet. */

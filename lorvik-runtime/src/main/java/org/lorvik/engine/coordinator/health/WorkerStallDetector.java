@@ -20,9 +20,6 @@ import org.lorvik.storage.Locations;
  * healthy.
  */
 public final class WorkerStallDetector extends Detector {
-  // The first of them may have started before an outage ended.
-  private static final int CONFIRMING_FAILURE_COUNT = 2;
-
   /** Its times are values of {@code overdue_ms}, which a pause of the leader does not advance. */
   private static final class Stall {
     final WorkerInfo worker;
@@ -31,8 +28,7 @@ public final class WorkerStallDetector extends Detector {
     // The worker whose probe succeeded at confirmationMillis.
     @Nullable WorkerInfo prober;
     long confirmationMillis;
-    // A failing call needs a successful probe before and after the failures up to this count.
-    int requiredFailureCount;
+    final FailureConfirmation confirmation = new FailureConfirmation();
 
     Stall(WorkerInfo worker, IoStall call) {
       this.worker = worker;
@@ -56,13 +52,11 @@ public final class WorkerStallDetector extends Detector {
     }
 
     boolean awaitsFailures() {
-      return call.getFailureCount() < requiredFailureCount;
+      return confirmation.awaitsFailures(call.getFailureCount());
     }
 
     void recordProbeSuccess(WorkerInfo successfulProber) {
-      if (!isBlocked() && requiredFailureCount == 0) {
-        requiredFailureCount = call.getFailureCount() + CONFIRMING_FAILURE_COUNT;
-      } else {
+      if (confirmation.recordProbeSuccess(call.getFailureCount())) {
         prober = successfulProber;
         confirmationMillis = call.getOverdueMs();
       }

@@ -37,6 +37,7 @@ import org.lorvik.engine.coordinator.health.FailureReport.WorkerSilent;
 import org.lorvik.engine.coordinator.health.Link;
 import org.lorvik.engine.coordinator.membership.WorkerRegistry;
 import org.lorvik.engine.coordinator.metadata.ClusterState;
+import org.lorvik.engine.proto.ClaimedOutput;
 import org.lorvik.engine.proto.ClusterSnapshot;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.ErrorCode;
@@ -57,8 +58,10 @@ final class FailurePolicyTest {
   private final LivenessPolicy liveness =
       new LivenessPolicy(cluster, workers, /* coordinatorId= */ "c0", /* coordinatorCount= */ 3);
   private final LinkFaultPolicy links = new LinkFaultPolicy(cluster, workers);
+  private long nowMillis;
   private final ResourceFaultPolicy resources =
-      new ResourceFaultPolicy(cluster, history, /* heartbeatTimeoutMillis= */ 1000);
+      new ResourceFaultPolicy(
+          cluster, history, () -> nowMillis, /* heartbeatTimeoutMillis= */ 1000);
   private final ActiveJob job =
       new ActiveJob(context, Objects.requireNonNull(cluster.getAllocations().findExclusiveJob()));
   private final InputPolicy inputs = new InputPolicy(job, context);
@@ -208,7 +211,9 @@ final class FailurePolicyTest {
 
   @Test
   void allowsStalledCallThreeLongHeartbeatTimeouts() {
-    var policy = new ResourceFaultPolicy(cluster, history, /* heartbeatTimeoutMillis= */ 28_000);
+    var policy =
+        new ResourceFaultPolicy(
+            cluster, history, () -> nowMillis, /* heartbeatTimeoutMillis= */ 28_000);
     assertDecisions(policy.decideResponse(new WorkerCallStalled(WORKER, "", 83_999, 3)));
     assertDecisions(
         policy.decideResponse(new WorkerCallStalled(WORKER, "", 84_000, 3)), Evict.class);
@@ -216,9 +221,33 @@ final class FailurePolicyTest {
 
   @Test
   void stepsDownOncePerJobForStalledCall() {
-    var report = new LeaderCallStalled(cluster.getLastJobNumber(), "", 15_000);
+    var report = new LeaderCallStalled(job.getReplicated(), "", 15_000);
     assertDecisions(resources.decideResponse(report), StepDown.class);
     assertDecisions(resources.decideResponse(report));
+  }
+
+  @Test
+  void stepsDownAgainOnceJobHasProgressed() {
+    var report = new LeaderCallStalled(job.getReplicated(), "", 15_000);
+    assertDecisions(resources.decideResponse(report), StepDown.class);
+    cluster.applyCommand(
+        Command.newBuilder()
+            .setJobId(job.getId())
+            .setClaimOutput(ClaimedOutput.newBuilder().setDirectoryName("claim"))
+            .build());
+    assertDecisions(resources.decideResponse(report), StepDown.class);
+    assertDecisions(resources.decideResponse(report));
+  }
+
+  @Test
+  void repeatsStepDownWithoutProgressAfterBackoff() {
+    var report = new LeaderCallStalled(job.getReplicated(), "", 15_000);
+    for (long delayMillis : List.of(600_000L, 1_200_000L, 2_400_000L)) {
+      assertDecisions(resources.decideResponse(report), StepDown.class);
+      nowMillis += delayMillis - 1;
+      assertDecisions(resources.decideResponse(report));
+      nowMillis++;
+    }
   }
 
   @Test
