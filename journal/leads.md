@@ -35,7 +35,7 @@ Models found these by reading the code, or saw them once. The README's known iss
 
 - A glob's directory with over 20,000 S3 objects below it costs one serial LIST request per subdirectory.
 - OOM kills of workers without a lasting data directory fail a jar's job only after 12 exits, and never a built-in one. Workers could report their kernel's count of OOM kills.
-- A paused job [blocks the queue](bugs/unmounted-output-blocks-queue.md) if its input's share is unmounted, or if it has no checkpoints.
+- A paused job [blocks the queue](bugs/unmounted-output-blocks-queue.md) if it must reload a stored graph from an unmounted share, if its output's disk is full, or if it has no checkpoints.
 - A job that repeats epochs without end [counts as progressing](bugs/invisible-stall.md).
 - Nothing evicts a worker whose spill file hangs in only some blocks.
 - `Manifests` can leave prepared S3 uploads in `layouts` until `graph delete`.

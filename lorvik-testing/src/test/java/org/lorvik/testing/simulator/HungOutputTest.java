@@ -3,6 +3,7 @@ package org.lorvik.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.testing.simulator.EventQueue.SECOND;
 
+import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,11 +23,13 @@ import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.protocol.Scheduler.ExecutorKind;
 import org.lorvik.storage.BlockingCall;
 import org.lorvik.storage.FileStatus;
+import org.lorvik.storage.FileSystemFaultException;
 
 /** The first job's output hangs, fails or is slow. */
 @ExtendWith(SimulationLock.class)
 class HungOutputTest {
   private static final String OUTPUT = "mem:/share/output";
+  private static final String REMOTE_OUTPUT = "s3://bucket/output";
   private static final long DURATION = 150 * SECOND;
 
   private final Cluster cluster =
@@ -78,6 +81,49 @@ class HungOutputTest {
     runEventsUntil(() -> getState(0) == JobState.COMPLETED);
     assertThat(cluster.getEventCount("expected eviction")).isEqualTo(1);
     assertThat(cluster.queue.getTime()).isLessThan(DURATION);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void unreachableServerOfOutputLetsNextJobRun(boolean hasClaim, boolean isHung) {
+    submitJob(REMOTE_OUTPUT);
+    runEventsUntil(() -> getJob(0).hasClaim() == hasClaim);
+    SimulatedProcess leader = getLeader().process;
+    cluster.storage.errorInjector =
+        location -> {
+          if (!location.startsWith(REMOTE_OUTPUT)) {
+            return Optional.empty();
+          }
+          if (isHung && leader.isWorking()) {
+            leader.delayResult(120 * SECOND);
+          }
+          return Optional.of(new ConnectException("injected"));
+        };
+    assertOnlyNextJobCompletes();
+  }
+
+  @Test
+  void staleMountOfOutputLetsNextJobRun() {
+    submitJob(OUTPUT);
+    cluster.storage.hostErrorInjector =
+        (_, location) ->
+            Optional.of(location)
+                .filter(_ -> location.startsWith(OUTPUT))
+                .map(_ -> new FileSystemFaultException(location, 0, 0, "Stale file handle", null));
+    assertOnlyNextJobCompletes();
+  }
+
+  /** Then ends the fault, and waits for the first job. */
+  private void assertOnlyNextJobCompletes() {
+    submitJob("mem:/other");
+    runEventsUntil(() -> getState(1) == JobState.COMPLETED);
+    assertThat(cluster.queue.getTime()).isLessThan(30 * SECOND);
+    assertThat(getState(0)).isEqualTo(JobState.PAUSED);
+    assertThat(getJob(0).getState().getReason())
+        .containsAnyOf("injected", "has not answered", "Stale file handle");
+    cluster.storage.errorInjector = _ -> Optional.empty();
+    cluster.storage.hostErrorInjector = (_, _) -> Optional.empty();
+    runEventsUntil(() -> getState(0) == JobState.COMPLETED);
   }
 
   @Test

@@ -34,6 +34,8 @@ public final class OutputClaimer {
   private final JobFailureHandler failures;
   private final OutputClaim claim;
   private final OutputPresence presence;
+  // Without the server of the cluster's storage, no other job could run either.
+  private final boolean hasSeparateServer;
   private String absenceReason = "";
   private String foreignClaimReason = "";
   private boolean isOwnershipCheckStarted;
@@ -42,6 +44,7 @@ public final class OutputClaimer {
   private boolean isWriting;
   private boolean isChecking;
   private long writeStartMillis;
+  private long readStartMillis;
   private int conflictCount;
   private int failureCount;
 
@@ -58,6 +61,9 @@ public final class OutputClaimer {
     this.failures = failures;
     this.presence = new OutputPresence(context.getStorage(), job.getReplicated());
     this.claim = context.getOutputClaim(job.getReplicated());
+    this.hasSeparateServer =
+        !Locations.getServer(job.getSpec().getOutputLocation())
+            .equals(Locations.getServer(context.getConfig().storageLocation()));
   }
 
   /**
@@ -77,16 +83,20 @@ public final class OutputClaimer {
       startAttempt();
       scheduleCommitCheck(MAX_COMMIT_CHECK_COUNT);
     }
-    boolean isOverdue =
-        isWriting
-            && context.getNowMillis() - writeStartMillis >= Timeouts.CLAIM_WRITE_TIMEOUT_MILLIS;
+    boolean isOverdue = isWriting && hasTimedOut(writeStartMillis);
     if (isOverdue && needsClaim() && failureCount == 0) {
-      failures.handleError(
-          ErrorCode.OUTPUT_UNAVAILABLE,
-          "storage has not answered the leader's claim of the output "
-              + job.getSpec().getOutputLocation());
+      failures.handleError(ErrorCode.OUTPUT_UNAVAILABLE, describeTimeout());
     }
     return !needsClaim() && (!isWriting || isOverdue);
+  }
+
+  private boolean hasTimedOut(long startMillis) {
+    return context.getNowMillis() - startMillis >= Timeouts.CLAIM_WRITE_TIMEOUT_MILLIS;
+  }
+
+  private String describeTimeout() {
+    return "storage has not answered the leader's %s of the output %s"
+        .formatted(needsClaim() ? "claim" : "check", job.getSpec().getOutputLocation());
   }
 
   /** A job that no longer writes or publishes needs none, because its cleanup has its own. */
@@ -130,7 +140,18 @@ public final class OutputClaimer {
   /** Returns why the job waits for its output's file system or for its claim. */
   public Optional<JobError> findAbsenceError() {
     return JobError.fromOptionalMessage(
-        ErrorCode.OUTPUT_UNAVAILABLE, hasForeignClaim() ? foreignClaimReason : absenceReason);
+        ErrorCode.OUTPUT_UNAVAILABLE, hasForeignClaim() ? foreignClaimReason : describeAbsence());
+  }
+
+  /** A request to a hung server fails only after minutes, and is no overdue call meanwhile. */
+  private String describeAbsence() {
+    boolean isOverdue =
+        needsClaim()
+            ? isWriting && hasTimedOut(writeStartMillis)
+            : isChecking && hasTimedOut(readStartMillis);
+    return absenceReason.isEmpty() && hasSeparateServer && isOverdue
+        ? describeTimeout()
+        : absenceReason;
   }
 
   /** Fails the job if its claim was deleted, which a worker cannot tell from an outage. */
@@ -142,6 +163,7 @@ public final class OutputClaimer {
   }
 
   private void readClaim() {
+    readStartMillis = context.getNowMillis();
     String directory = job.getLocations().stagingDirectory();
     context.submitWork(
         Scheduler.ExecutorKind.CONCURRENT,
@@ -171,11 +193,21 @@ public final class OutputClaimer {
   private void updateAbsenceReason(Failure failure) {
     // Without the cluster's storage, no other job could run either.
     boolean isAbsent =
-        failure.getAccessError() == Failure.AccessError.ABSENT_STORAGE
+        (failure.getAccessError() == Failure.AccessError.ABSENT_STORAGE
+                || failure.getAccessError() == Failure.AccessError.FILE_SYSTEM_FAULT)
             && !Locations.isWithin(failure.getLocations(0), context.getClusterDirectory());
     // A missing bucket refuses every request.
     boolean isRefused = job.getReplicated().hasClaim() && Failures.isRefusal(failure);
-    absenceReason = isAbsent || isRefused ? "storage is unavailable: " + failure.getMessage() : "";
+    // A network error has its location only in its message.
+    boolean isUnreachable =
+        hasSeparateServer
+            && failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE
+            && failure.getAccessError() == Failure.AccessError.NO_ACCESS_ERROR
+            && failure.getMessage().contains(job.getSpec().getOutputLocation());
+    absenceReason =
+        isAbsent || isRefused || isUnreachable
+            ? "storage is unavailable: " + failure.getMessage()
+            : "";
   }
 
   /** Only release 0.1.0 decides that a job completes before it has a claim. */

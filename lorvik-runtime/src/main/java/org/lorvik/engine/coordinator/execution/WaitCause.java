@@ -12,7 +12,7 @@ public enum WaitCause {
   DRAINING_WORKERS,
   /** None of its workers can read its input, and another one has yet to try. */
   UNFIT_WORKERS,
-  /** Its output's storage is absent or hung, or refuses the publication. */
+  /** Its output's storage is absent, unreachable or hung, or refuses the publication. */
   OUTPUT,
   /** Its tasks hang in its input, or find a server that holds only the input unavailable. */
   INPUT,
