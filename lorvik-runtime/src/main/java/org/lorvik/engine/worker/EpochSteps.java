@@ -110,6 +110,7 @@ final class EpochSteps {
         throwable ->
             scheduleRetry(
                 throwable,
+                /* isStep= */ true,
                 attemptCount,
                 () -> {
                   if (!isClosed()) {
@@ -120,6 +121,12 @@ final class EpochSteps {
 
   /** Reports a failure where the coordinator must know, and returns whether a retry follows. */
   boolean scheduleRetry(Throwable throwable, int attemptCount, Runnable retry) {
+    return scheduleRetry(throwable, /* isStep= */ false, attemptCount, retry);
+  }
+
+  /** No superstep runs while a step is being retried, even if that step writes a checkpoint. */
+  private boolean scheduleRetry(
+      Throwable throwable, boolean isStep, int attemptCount, Runnable retry) {
     if (isClosed()) {
       return false;
     }
@@ -127,7 +134,9 @@ final class EpochSteps {
     LOGGER.warn("{} epoch={} {}", channel.getLogPrefix(), number, failure.getMessage());
     boolean shouldRetry = Failures.shouldRetry(failure, attemptCount);
     if (!shouldRetry || failure.getKind() == Failure.Kind.STORAGE_UNAVAILABLE) {
-      sendMessage(WorkerMessage.newBuilder().setFailure(failure));
+      sendMessage(
+          WorkerMessage.newBuilder()
+              .setFailure(isStep ? failure.toBuilder().setBlocksSuperstep(true).build() : failure));
     }
     if (shouldRetry) {
       channel

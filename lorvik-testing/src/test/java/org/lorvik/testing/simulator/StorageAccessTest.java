@@ -100,6 +100,21 @@ class StorageAccessTest {
   }
 
   @Test
+  void failingCheckpointWithoutCopyPausesJob() {
+    Consumer<Cluster> preventCopies =
+        cluster -> {
+          // This cancels the unlimited memory, so no worker has free capacity.
+          cluster.setSpillCapacity(-Long.MAX_VALUE);
+          cluster.queue.scheduleEvent(FAULT_DURATION, () -> cluster.setSpillCapacity(0));
+        };
+    List<JobData> jobs =
+        runFault(
+            JobData::hasCheckpoint,
+            preventCopies.andThen(injectError("/checkpoint-", new IOException("injected"))));
+    assertPaused(jobs, "injected");
+  }
+
+  @Test
   void nextJobRunsBesidePausedPublication() {
     var error = new FileSystemException("/a", null, "Read-only file system");
     List<JobData> jobs = runFault(JobData::hasPublication, injectError("/output-0", error));

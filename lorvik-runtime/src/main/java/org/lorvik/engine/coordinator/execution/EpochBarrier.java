@@ -246,9 +246,7 @@ final class EpochBarrier {
     long incarnation = worker.getIncarnation();
     if (message.hasFailure()) {
       storageErrors.addFailure(incarnation, message.getFailure());
-      if (!message.getFailure().getBlocksSuperstep()) {
-        checkpoints.markFailing();
-      }
+      checkpoints.markFailing();
     } else if (message.hasSuperstepDone()) {
       storageErrors.unblockOwner(incarnation);
       addProgress(message.getSuperstepDone());
@@ -269,6 +267,7 @@ final class EpochBarrier {
     } else if (message.hasFileStaged()) {
       stagedFiles.addFile(message.getFileStaged());
     } else if (message.hasCheckpointWritten()) {
+      storageErrors.unblockOwner(incarnation);
       storageErrors.clearError(incarnation);
       checkpoints.addBlocks(message.getCheckpointWritten().getBlocksList());
     } else if (phase instanceof WritingOutput writing && message.hasOutputWritten()) {
