@@ -49,5 +49,4 @@ Models found these by reading the code, or saw them once. The README's known iss
 - A `drain` request that arrives late may drain a replacement worker with the same id.
 - The eviction of a worker that is cut off from storage took 74 to 205 s.
 - A backslash in an output's name pauses its publication on SeaweedFS.
-- An unfit worker is not exchanged for an idle one while it owns a shard.
 - A duplicate worker id during a brief firewall refusal may evict the healthy worker at once.

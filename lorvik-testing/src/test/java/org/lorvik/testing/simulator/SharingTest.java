@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -399,6 +398,50 @@ class SharingTest {
             each ->
                 assertThat(getLeader(each).listJobs().subList(1, 3))
                     .allMatch(job -> job.getSuperstep() < 10)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void limitedJobLeavesFullOwnerForLargerWorker(boolean isDiskFull) {
+    Cluster cluster =
+        runJobs(
+            List.of(new Submission(SHORT_JOB, 1), new Submission(SHORT_JOB, 0, 1, 3 * SECOND)),
+            new Step(
+                hasSuperstep(0, 8),
+                each -> {
+                  each.spillCapacityBytes = 16 * Scenario.AMPLE_MEMORY_BYTES;
+                  each.addWorker();
+                  WorkerNode owner = findOwner(each, 0);
+                  if (isDiskFull) {
+                    owner.fillSpillDisk(200 * SECOND);
+                    each.queue.scheduleEvent(
+                        45 * SECOND, () -> each.exhaustedMembers.add(owner.incarnation));
+                    return;
+                  }
+                  each.computeListener =
+                      _ -> {
+                        if (each.getComputingWorker() != each.workers.getLast()
+                            && getOwners(each, 0).contains(each.getComputingWorker().getId())) {
+                          each.queue.scheduleEvent(0, each.getComputingWorker()::useSpillReserve);
+                        }
+                      };
+                }),
+            new Step(
+                hasState(0, JobState.COMPLETED),
+                each -> {
+                  assertThat(each.queue.getTime()).isLessThan(90 * SECOND);
+                  assertThat(getOwners(each, 0)).containsExactly(each.workers.getLast().getId());
+                }));
+
+    assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2);
+    assertThat(cluster.getEventCount("RESET_WORKER")).isEqualTo(isDiskFull ? 1 : 0);
+  }
+
+  private static WorkerNode findOwner(Cluster cluster, int jobIndex) {
+    return cluster.workers.stream()
+        .filter(worker -> getOwners(cluster, jobIndex).contains(worker.getId()))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static void assertCompletionWithoutRedo(Cluster cluster) {

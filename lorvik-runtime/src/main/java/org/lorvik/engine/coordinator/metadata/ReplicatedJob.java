@@ -374,7 +374,10 @@ public final class ReplicatedJob {
   public Set<Long> getOwners() {
     return data.hasOutcome()
         ? Set.of()
-        : getShards().stream().map(ShardAssignment::getIncarnation).collect(Collectors.toSet());
+        : getShards().stream()
+            .filter(shard -> !getAbandonedShards().contains(shard))
+            .map(ShardAssignment::getIncarnation)
+            .collect(Collectors.toSet());
   }
 
   /** Returns the estimated size of the job's partitions on a worker. */

@@ -27,6 +27,9 @@ import org.lorvik.engine.proto.WorkerMetrics;
 
 /** Estimates the sizes of a job's partitions, and limits how much of them each worker may own. */
 public final class JobMemory {
+  /** The free disk space of equal workers differs by less than this factor. */
+  public static final double MIN_CAPACITY_FACTOR = 1.25;
+
   // One job's program instances, or one of its readers, may take 85% of a worker's heap.
   private static final int CONCURRENT_PROGRAMS_HEAP_DIVISOR = 8;
   // The replay of one superstep overlaps with the redo of the previous one.
@@ -139,20 +142,49 @@ public final class JobMemory {
 
   /**
    * Returns whether the measured use of {@code worker} fits in the free memory and disk space of
-   * the others, except for {@code fullWorkers} and those with a shortage.
+   * the others and of a free replacement, except for {@code fullWorkers} and those with a shortage.
    */
   public boolean fitsOtherWorkers(WorkerInfo worker, Set<WorkerInfo> fullWorkers) {
     double freeBytes =
-        membership.getUsableWorkers(job.getReplicated()).stream()
+        Stream.concat(
+                membership.getUsableWorkers(job.getReplicated()).stream(),
+                findReplacement(worker, membership.getObtainableWorkers(job.getReplicated()))
+                    .stream())
             .filter(other -> !other.equals(worker) && !fullWorkers.contains(other))
             .filter(other -> !hasShortage(other) && canRunEveryPartition(other))
-            .mapToDouble(
-                other ->
-                    (double) other.getMemoryBytes()
-                        + (double) getSpillCapacityBytes(other)
-                        - (double) getUsedBytes(other))
+            .mapToDouble(other -> getTotalBytes(other) - (double) getUsedBytes(other))
             .sum();
     return MemoryReserve.getDiskPartitionBytes((long) freeBytes) > getUsedBytes(worker);
+  }
+
+  /**
+   * Returns whether {@code worker} has a shortage, and the job may exchange it for a larger one.
+   */
+  public boolean isReplaceable(WorkerInfo worker) {
+    return hasShortage(worker)
+        && findReplacement(worker, membership.getUsableWorkers()).isPresent();
+  }
+
+  /**
+   * Returns whether the memory and disk of {@code other} clearly exceed those of {@code worker}.
+   */
+  public boolean isLarger(WorkerInfo other, WorkerInfo worker) {
+    return canRunEveryPartition(other)
+        && InstanceHeap.fitsWorker(job.getGraph().getProgramHeap(), other)
+        && getTotalBytes(other) > MIN_CAPACITY_FACTOR * getTotalBytes(worker);
+  }
+
+  private Optional<WorkerInfo> findReplacement(WorkerInfo worker, List<WorkerInfo> candidates) {
+    return candidates.stream()
+        .filter(
+            other ->
+                !cluster.getAllocations().allowsWorker(job.getReplicated(), other.getIncarnation()))
+        .filter(other -> isLarger(other, worker))
+        .max(Comparator.comparingDouble(this::getTotalBytes));
+  }
+
+  private double getTotalBytes(WorkerInfo worker) {
+    return (double) worker.getMemoryBytes() + (double) getSpillCapacityBytes(worker);
   }
 
   private long getUsedBytes(WorkerInfo worker) {
@@ -243,7 +275,7 @@ public final class JobMemory {
 
   /**
    * Returns whether the job lacks memory that the cluster has had and its worker limit allows, or
-   * that other jobs hold.
+   * that other jobs hold, or that a replacement has.
    */
   public boolean isCapacityReduced() {
     double limitBytes =
@@ -251,7 +283,8 @@ public final class JobMemory {
             * (double) MemoryReserve.getPartitionBytes(cluster.getPeakWorkerBytes());
     return cluster.sumPartitionBytes(membership.getUsableWorkers(job.getReplicated()))
             < Math.min(cluster.getPeakPartitionBytes(), (long) limitBytes)
-        || isHeldByOtherJobs();
+        || isHeldByOtherJobs()
+        || membership.getUsableWorkers(job.getReplicated()).stream().anyMatch(this::isReplaceable);
   }
 
   /** Gives {@code worker} no further partitions until a retry, or until the capacity has grown. */
@@ -288,13 +321,15 @@ public final class JobMemory {
 
   /**
    * Returns a worker with a shortage whose shards a checkpoint holds, if other jobs have shards
-   * too. Unless it drops them before a pause, the jobs may wait for each other's space.
+   * too, or it is replaceable. Unless it drops them before a pause, the jobs may wait for each
+   * other's space, and the job must keep the worker.
    */
   public Optional<WorkerInfo> findCheckpointedWorker() {
-    return checkpointedEpoch != job.getEpoch() || getOtherJobsBytes() == 0
+    return checkpointedEpoch != job.getEpoch()
         ? Optional.empty()
         : membership.getLiveWorkers(job.getReplicated()).stream()
             .filter(this::hasShortage)
+            .filter(worker -> getOtherJobsBytes() > 0 || isReplaceable(worker))
             .filter(
                 worker ->
                     !job.getReplicated().getShardsOf(worker.getIncarnation()).stream()
