@@ -22,28 +22,35 @@ public final class OvercommitSearch {
 
   /**
    * Returns the result of {@code planner} for the smallest factor that holds {@code totalBytes}, or
-   * else with some headroom, without which full workers could not relieve a slow one.
+   * else with some headroom, without which full workers could not relieve a slow one, or take whole
+   * partitions from an overfull one of {@code current}.
    */
   public static <T> Optional<T> findOptionalPlan(
       List<WorkerCapacity> workers,
-      long totalBytes,
+      PartitionSizes sizes,
+      List<Placement> current,
       Function<List<WorkerCapacity>, Optional<T>> planner) {
+    long totalBytes = sizes.getMemoryBytes(current);
     List<WorkerCapacity> limited = findPlan(workers, totalBytes, Optional::of).orElseThrow();
     Optional<T> plan = planner.apply(limited);
     double availableBytes = limited.stream().mapToDouble(WorkerCapacity::getTotalBytes).sum();
-    if (plan.isPresent() || availableBytes >= AMPLE_BYTES_FACTOR * (double) totalBytes) {
+    long[] loadBytes = new WorkerLoads(sizes, current, workers.size()).memoryBytes;
+    boolean hasOverfullWorker =
+        IntStream.range(0, workers.size())
+            .anyMatch(index -> loadBytes[index] > limited.get(index).getTotalBytes());
+    if (plan.isPresent()
+        || (!hasOverfullWorker && availableBytes >= AMPLE_BYTES_FACTOR * (double) totalBytes)) {
       return plan;
     }
-    return planner.apply(
-        IntStream.range(0, workers.size())
-            .mapToObj(
-                index ->
-                    workers
-                        .get(index)
-                        .limitTotalBytes(
-                            (1 + RELIEF_HEADROOM_FRACTION)
-                                * (double) limited.get(index).getTotalBytes()))
-            .toList());
+    // Whole partitions leave less than the size of one unused in each limit.
+    double minHeadroomBytes = hasOverfullWorker ? (double) sizes.getMaxMemoryBytes() : 0;
+    List<WorkerCapacity> raised = new ArrayList<>();
+    for (int index = 0; index < workers.size(); index++) {
+      double limitBytes = (double) limited.get(index).getTotalBytes();
+      double headroomBytes = Math.max(RELIEF_HEADROOM_FRACTION * limitBytes, minHeadroomBytes);
+      raised.add(workers.get(index).limitTotalBytes(limitBytes + headroomBytes));
+    }
+    return planner.apply(raised);
   }
 
   /** Returns the first result of {@code planner} for partitions of {@code totalBytes}, if any. */

@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OvercommitSearchTest {
   private static final int PARTITION_COUNT = 400;
@@ -87,7 +89,8 @@ class OvercommitSearchTest {
     List<Placement> moved =
         OvercommitSearch.findOptionalPlan(
                 workers,
-                (long) workerCount * runLength,
+                sizes,
+                current,
                 limited ->
                     new MovePlanner(sizes, limited, current, model, PlannerFixtures.AMPLE_EVIDENCE)
                         .planMoves(List.of()))
@@ -96,6 +99,30 @@ class OvercommitSearchTest {
     long[] loadBytes = new WorkerLoads(sizes, moved, workerCount).memoryBytes;
     assertThat(loadBytes[34]).isLessThan(300);
     assertThat(Arrays.stream(loadBytes).max().orElseThrow()).isLessThanOrEqualTo(476);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 230", "1, 276", "2, 276", "2, 293"})
+  void joinersTakeWholePartitionsThatExceedSmallestLimits(int ownerCount, long memoryBytes) {
+    List<Long> partitionBytes = Collections.nCopies(8, 98L);
+    PartitionSizes sizes = new PartitionSizes(partitionBytes, partitionBytes);
+    List<WorkerCapacity> workers =
+        Collections.nCopies(3, new WorkerCapacity(1, memoryBytes, 1000, true));
+    List<Placement> current = PlannerFixtures.placeEvenly(ownerCount, 8 / ownerCount);
+    MoveModel model = new MoveModel(10, 1, 50, 0, 50, 10);
+
+    List<Placement> moved =
+        OvercommitSearch.findOptionalPlan(
+                workers,
+                sizes,
+                current,
+                limited ->
+                    new MovePlanner(sizes, limited, current, model, PlannerFixtures.AMPLE_EVIDENCE)
+                        .planMoves(List.of()))
+            .orElseThrow();
+
+    assertThat(new WorkerLoads(sizes, moved, 3).memoryBytes)
+        .containsExactlyInAnyOrder(294, 294, 196);
   }
 
   private static Optional<long[]> placePartitions(List<WorkerCapacity> workers) {

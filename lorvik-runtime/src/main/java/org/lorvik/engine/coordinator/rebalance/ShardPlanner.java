@@ -397,7 +397,8 @@ public final class ShardPlanner {
             ? OvercommitSearch.findPlan(capacities, memory.getJobBytes(), planner)
             : OvercommitSearch.findOptionalPlan(
                 StealDiscount.discountSpeeds(limitSharedWorkers(), stealFractions),
-                memory.getJobBytes(),
+                sizes,
+                current,
                 planner);
     return plan.filter(runs -> !runs.equals(current));
   }
