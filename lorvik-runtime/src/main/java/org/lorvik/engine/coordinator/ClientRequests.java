@@ -45,11 +45,17 @@ public interface ClientRequests {
 
   Optional<JobStatus> getJobStatus(String jobId);
 
+  /** Returns the job without its partitions. */
+  Optional<JobStatus> findJobOverview(String jobId);
+
+  /** Returns the job that has {@code submissionKey}, without its partitions. */
+  Optional<JobStatus> findSubmission(String submissionKey);
+
   /** Returns the job's events from {@code firstIndex}. An event's index is the same everywhere. */
   EventRange getJobEvents(String jobId, int firstIndex);
 
-  /** Returns a shared future that completes when any job next gets an event. */
-  CompletableFuture<Void> awaitNextEvent();
+  /** Returns a shared future that completes when the job next gets an event, or ends. */
+  CompletableFuture<Void> awaitNextEvent(String jobId);
 
   /** Returns the live workers and the last incarnation of each lost one. */
   List<WorkerStatus> listWorkers();

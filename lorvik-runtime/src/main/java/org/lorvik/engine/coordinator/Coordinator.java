@@ -1,7 +1,9 @@
 package org.lorvik.engine.coordinator;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,16 +33,19 @@ import org.lorvik.storage.Storage;
 
 /** One coordinator member: the replicated state and, while it leads, a {@link Leader}. */
 public final class Coordinator implements CoordinatorEvents, ClientRequests {
+  /** Clients wait until a job has more than {@code eventCount} events. */
+  private record EventWait(int eventCount, CompletableFuture<Void> signal) {}
+
   private final CoordinatorConfig config;
   private final Scheduler scheduler;
   private final CoordinatorNetwork network;
   private final NonceGuard nonceGuard;
   private final Storage storage;
   private final List<CompletableFuture<?>> openRequests = new ArrayList<>();
+  private final Map<ReplicatedJob, EventWait> eventWaitsByJob = new LinkedHashMap<>();
   private final StepDownHistory stepDownHistory = new StepDownHistory();
   private ClusterState state = new ClusterState(ClusterSnapshot.getDefaultInstance());
   private @Nullable Leader leader;
-  private @Nullable CompletableFuture<Void> nextEvent;
 
   /** Creates a follower with an empty state. */
   public Coordinator(
@@ -73,10 +78,17 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
     if (leader != null && job != null) {
       JobEventLogger.logEvents(job, job.getHistory().getRecentEvents(eventCount));
     }
-    CompletableFuture<Void> waiting = nextEvent;
-    if (waiting != null && !command.hasRecordTime()) {
-      nextEvent = null;
-      completeRequest(waiting, null);
+    completeEventWaits();
+  }
+
+  /** A command may add events to jobs that it does not name. */
+  private void completeEventWaits() {
+    for (ReplicatedJob job : List.copyOf(eventWaitsByJob.keySet())) {
+      EventWait wait = eventWaitsByJob.get(job);
+      if (wait != null && (job.hasEnded() || job.getHistory().getEventCount() > wait.eventCount)) {
+        eventWaitsByJob.remove(job);
+        completeRequest(wait.signal, null);
+      }
     }
   }
 
@@ -112,7 +124,7 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
       leader.endLeadership();
       leader = null;
     }
-    nextEvent = null;
+    eventWaitsByJob.clear();
     List<CompletableFuture<?>> requests = List.copyOf(openRequests);
     openRequests.clear();
     requests.forEach(request -> request.completeExceptionally(new NotLeaderException()));
@@ -211,9 +223,21 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
 
   @Override
   public List<JobStatus> listJobs() {
-    return state.getJobs().stream()
-        .map(job -> getLeader().getReports().describeJob(job).build())
-        .toList();
+    return state.getJobs().stream().map(this::describeJob).toList();
+  }
+
+  @Override
+  public Optional<JobStatus> findJobOverview(String jobId) {
+    return Optional.ofNullable(state.findJob(jobId)).map(this::describeJob);
+  }
+
+  @Override
+  public Optional<JobStatus> findSubmission(String submissionKey) {
+    return Optional.ofNullable(state.findSubmission(submissionKey)).map(this::describeJob);
+  }
+
+  private JobStatus describeJob(ReplicatedJob job) {
+    return getLeader().getReports().describeJob(job).build();
   }
 
   @Override
@@ -235,11 +259,14 @@ public final class Coordinator implements CoordinatorEvents, ClientRequests {
   }
 
   @Override
-  public CompletableFuture<Void> awaitNextEvent() {
-    if (nextEvent == null) {
-      nextEvent = openRequest();
+  public CompletableFuture<Void> awaitNextEvent(String jobId) {
+    ReplicatedJob job = state.findJob(jobId);
+    if (job == null || job.hasEnded()) {
+      return CompletableFuture.completedFuture(null);
     }
-    return nextEvent;
+    return eventWaitsByJob.computeIfAbsent(
+            job, _ -> new EventWait(job.getHistory().getEventCount(), openRequest()))
+        .signal;
   }
 
   @Override

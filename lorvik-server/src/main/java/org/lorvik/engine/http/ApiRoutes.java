@@ -254,9 +254,7 @@ final class ApiRoutes {
   }
 
   private Optional<JobStatus> findJobByKey(String submissionKey) throws InterruptedException {
-    return readLeader(ClientRequests::listJobs).stream()
-        .filter(job -> job.getSpec().getSubmissionKey().equals(submissionKey))
-        .findAny();
+    return readLeader(requests -> requests.findSubmission(submissionKey));
   }
 
   private JobSpec reuseJarLocation(JobSpec spec, JobSpec existingSpec) {
@@ -273,7 +271,9 @@ final class ApiRoutes {
     Optional<JobStatus> status =
         readLeader(
             requests ->
-                includesPartitions ? requests.getJobStatus(jobId) : findOverview(requests, jobId));
+                includesPartitions
+                    ? requests.getJobStatus(jobId)
+                    : requests.findJobOverview(jobId));
     return addCommitFailure(status.orElseThrow(() -> createNotFound("job", jobId)));
   }
 
@@ -293,10 +293,6 @@ final class ApiRoutes {
                     .setReason(cause)
                     .build())
         .orElse(job);
-  }
-
-  private static Optional<JobStatus> findOverview(ClientRequests requests, String jobId) {
-    return requests.listJobs().stream().filter(job -> job.getId().equals(jobId)).findAny();
   }
 
   private Object cancelJob(String jobId) throws InterruptedException {
@@ -373,13 +369,14 @@ final class ApiRoutes {
 
   private static Optional<EventPoll> readEvents(
       ClientRequests requests, String jobId, int firstIndex) {
-    return findOverview(requests, jobId)
+    return requests
+        .findJobOverview(jobId)
         .map(
             job ->
                 new EventPoll(
                     requests.getJobEvents(jobId, firstIndex),
                     StatusDocuments.convertState(job.getState()).isTerminal(),
-                    requests.awaitNextEvent()));
+                    requests.awaitNextEvent(jobId)));
   }
 
   /** Returns false if {@code deadlineNanos} passes first. */

@@ -247,6 +247,18 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
   }
 
   @Override
+  public Optional<JobStatus> findJobOverview(String jobId) {
+    return listJobs().stream().filter(job -> job.getId().equals(jobId)).findAny();
+  }
+
+  @Override
+  public Optional<JobStatus> findSubmission(String submissionKey) {
+    return listJobs().stream()
+        .filter(job -> job.getSpec().getSubmissionKey().equals(submissionKey))
+        .findAny();
+  }
+
+  @Override
   public EventRange getJobEvents(String jobId, int firstIndex) {
     List<JobEvent> range = events.stream().skip(firstIndex).toList();
     return maxCount -> {
@@ -259,7 +271,7 @@ final class FakeCoordinators implements ClientRequests, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> awaitNextEvent() {
+  public CompletableFuture<Void> awaitNextEvent(String jobId) {
     return nextEvent;
   }
 

@@ -50,6 +50,28 @@ class SubmissionKeyTest {
     assertThat(different.exceptionNow()).hasMessageContaining("differs in import_graph.options;");
   }
 
+  @Test
+  void signalsOnlyClientsOfJobThatHasNewEvent() {
+    runOneSecond();
+    CompletableFuture<String> first = submitJob("file:/a");
+    CompletableFuture<String> second =
+        coordinator.submitJob(JobSpec.newBuilder().setOutputLocation("file:/b").build());
+    runOneSecond();
+    assertThat(coordinator.findSubmission("key"))
+        .isPresent()
+        .isEqualTo(coordinator.findJobOverview(first.resultNow()));
+    CompletableFuture<Void> firstSignal = coordinator.awaitNextEvent(first.resultNow());
+    CompletableFuture<Void> secondSignal = coordinator.awaitNextEvent(second.resultNow());
+
+    var _ = coordinator.cancelJob(second.resultNow());
+    runOneSecond();
+
+    assertThat(secondSignal).isCompleted();
+    assertThat(firstSignal).isNotDone();
+    coordinator.onLeadershipLost();
+    assertThat(firstSignal).isCompletedExceptionally();
+  }
+
   private CompletableFuture<String> submitJob(String outputLocation, String... optionNames) {
     JobSpec.Builder spec =
         JobSpec.newBuilder().setSubmissionKey("key").setOutputLocation(outputLocation);

@@ -69,7 +69,9 @@ final class JobQueue {
   String describeWait(ReplicatedJob job) {
     WorkerShortage shortage = new WorkerShortage(job, membership);
     Set<Long> numbers = prerequisitesByNumber.getOrDefault(job.getNumber(), Set.of());
-    return cluster.getUnfinishedJobs().stream()
+    // A list of all jobs calls this for each, and few have prerequisites.
+    List<ReplicatedJob> candidates = numbers.isEmpty() ? List.of() : cluster.getUnfinishedJobs();
+    return candidates.stream()
         .filter(other -> numbers.contains(other.getNumber()))
         .findFirst()
         .map(
