@@ -77,3 +77,4 @@ Model testers listed the first table's at `594b93c` as possible losses or wrong 
 | `ResponseValidator` fails every S3 read behind a proxy that omits `Content-Length` | True, and no regression: with chunked responses to `GetObject`, `950fe023` pauses the job too, with a `NullPointerException`. No wrong answer. Not fixed |
 | Resolving the automounter's keys triggers every mount at the start | True by reading, and [fixed](bugs/hung-mount-blocks-start.md). No automounter ran |
 | A paused job blocks the queue if its input's share is unmounted | [Reproduced and open](bugs/remote-output-blocks-queue.md) (`sharing/unmounted_input_blocks_queue`) |
+| Concurrent jobs share the master thread; a limited job evicts its worker repeatedly, or shields another job's hung worker | All were real, and [are fixed](bugs/concurrent-jobs-interfere.md) |

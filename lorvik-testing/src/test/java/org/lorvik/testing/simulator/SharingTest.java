@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +28,8 @@ import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.PartitionStatus;
 import org.lorvik.engine.proto.WorkerStatus;
+import org.lorvik.engine.protocol.Scheduler.ExecutorKind;
+import org.lorvik.storage.FileSystemFaultException;
 import org.lorvik.testing.simulator.PausedJobTest.Step;
 
 /**
@@ -435,6 +438,54 @@ class SharingTest {
 
     assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2);
     assertThat(cluster.getEventCount("RESET_WORKER")).isEqualTo(isDiskFull ? 1 : 0);
+  }
+
+  @Test
+  void limitedJobKeepsFaultyWorkerUntilAnotherIsFree() {
+    Cluster cluster =
+        runJobs(
+            List.of(
+                new Submission(LONG_JOB.withMinSuperstepMillis(4000), 3),
+                new Submission(SHORT_JOB, 1)),
+            new Step(
+                hasSuperstep(1, 3),
+                each -> {
+                  int faultyHost = findOwner(each, 1).host;
+                  each.expectedEvictionCause = "that the leader can";
+                  each.storage.hostErrorInjector =
+                      (host, location) ->
+                          Optional.of(location)
+                              .filter(_ -> host == faultyHost && location.contains("/output-1/"))
+                              .map(
+                                  _ ->
+                                      new FileSystemFaultException(
+                                          location, 0, 0, "Stale file handle", null));
+                }),
+            new Step(
+                each -> getStatus(each, 0).getState() == JobState.WRITING_OUTPUT,
+                each -> {
+                  assertThat(getStatus(each, 1).getState()).isEqualTo(JobState.PAUSED);
+                  assertThat(each.evictionCauses).isEmpty();
+                }));
+
+    assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2);
+    assertThat(cluster.evictionCauses).hasSize(1);
+  }
+
+  @Test
+  void blockedMasterDelaysNoConcurrentJob() {
+    runJobs(
+        List.of(new Submission(SHORT_JOB, 2), new Submission(SHORT_JOB, 2)),
+        new Step(
+            hasSuperstep(0, 3).and(hasSuperstep(1, 3)),
+            each ->
+                each.coordinators
+                    .getFirst()
+                    .process
+                    .blockExecutor(ExecutorKind.COMPUTE, 30 * SECOND, List::of)),
+        new Step(
+            hasState(0, JobState.COMPLETED).or(hasState(1, JobState.COMPLETED)),
+            each -> assertThat(each.queue.getTime()).isLessThan(20 * SECOND)));
   }
 
   private static WorkerNode findOwner(Cluster cluster, int jobIndex) {

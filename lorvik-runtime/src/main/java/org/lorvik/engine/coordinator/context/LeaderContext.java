@@ -36,6 +36,7 @@ public final class LeaderContext {
   private final Supplier<String> instanceId;
   private final Runnable onChange;
   private boolean isActive = true;
+  private boolean isComputing;
   private BiConsumer<Long, String> onSizeError = (_, _) -> {};
 
   public LeaderContext(
@@ -167,6 +168,27 @@ public final class LeaderContext {
         work,
         result -> guardCallback(() -> onSuccess.accept(result)).run(),
         throwable -> guardCallback(() -> onFailure.accept(throwable)).run());
+  }
+
+  /** Runs {@code work} at once: on the compute thread, which responds sooner, if that is idle. */
+  public <T> void submitComputeWork(
+      Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    if (isComputing) {
+      submitWork(Scheduler.ExecutorKind.CONCURRENT, work, onSuccess, onFailure);
+      return;
+    }
+    isComputing = true;
+    submitWork(
+        Scheduler.ExecutorKind.COMPUTE,
+        work,
+        result -> {
+          isComputing = false;
+          onSuccess.accept(result);
+        },
+        throwable -> {
+          isComputing = false;
+          onFailure.accept(throwable);
+        });
   }
 
   /**

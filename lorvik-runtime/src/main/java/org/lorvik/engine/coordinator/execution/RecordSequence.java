@@ -27,7 +27,6 @@ import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.TimeCategory;
 import org.lorvik.engine.protocol.MessageLimit;
-import org.lorvik.engine.protocol.Scheduler;
 
 /**
  * A job's superstep records, committed or proposed. The next superstep does not wait for a commit:
@@ -49,6 +48,8 @@ final class RecordSequence {
   private long lastRecordNanos;
   // The master's call and result outlast an epoch, so that it runs once per superstep.
   private boolean isMasterCalled;
+  // A call may also outlast the adoption of its record, and the master is not thread-safe.
+  private boolean isMasterRunning;
   private String masterError = "";
   private int masterFailureCount;
   private @Nullable SuperstepRecord nextRecord;
@@ -129,7 +130,7 @@ final class RecordSequence {
       return false;
     }
     if (nextRecord == null) {
-      if (!isMasterCalled && !isCommitAwaited()) {
+      if (!isMasterCalled && !isMasterRunning && !isCommitAwaited()) {
         callMaster(reports);
       }
       return false;
@@ -188,14 +189,15 @@ final class RecordSequence {
 
   private void callMaster(List<ShardReport> reports) {
     isMasterCalled = true;
+    isMasterRunning = true;
     int superstep = getCount();
     PreparedGraph graph = job.getGraph();
     SuperstepRecord previous = getCount() == 0 ? null : getLastRecord();
     long digest = reports.stream().mapToLong(ShardReport::getDigest).sum();
-    context.submitWork(
-        Scheduler.ExecutorKind.COMPUTE,
+    context.submitComputeWork(
         () -> master.buildRecord(graph, previous, reports),
         record -> {
+          isMasterRunning = false;
           // An earlier leader's record may have been adopted meanwhile.
           if (record.getSuperstep() == getCount()) {
             nextRecord = record.toBuilder().setDigest(digest).build();
@@ -205,6 +207,7 @@ final class RecordSequence {
   }
 
   private void handleMasterFailure(int superstep, Failure failure) {
+    isMasterRunning = false;
     if (!LeaderContext.shouldRetry(failure, ++masterFailureCount)) {
       onError.accept(JobError.fromFailure(failure));
     } else if (superstep == getCount()) {

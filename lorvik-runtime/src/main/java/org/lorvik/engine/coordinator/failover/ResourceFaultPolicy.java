@@ -10,6 +10,8 @@ import org.lorvik.engine.coordinator.health.FailureReport.LeaderCallStalled;
 import org.lorvik.engine.coordinator.health.FailureReport.ResourceReport;
 import org.lorvik.engine.coordinator.health.FailureReport.WorkerCallStalled;
 import org.lorvik.engine.coordinator.metadata.ClusterState;
+import org.lorvik.engine.coordinator.metadata.ReplicatedJob;
+import org.lorvik.engine.proto.WorkerInfo;
 
 /** Replaces a process whose storage, disk or memory is unusable, although that of others works. */
 record ResourceFaultPolicy(
@@ -24,7 +26,7 @@ record ResourceFaultPolicy(
                   >= Math.max(
                       Timeouts.STALL_GRACE_MILLIS,
                       Timeouts.STALL_GRACE_FACTOR * heartbeatTimeoutMillis)
-              && canRunJobOn(stall.healthyCount()) ->
+              && canRunJobWithout(stall.worker(), stall.healthyCount()) ->
           List.of(
               Evict.forAccessFault(stall.worker().getIncarnation(), "it " + stall.description()));
       case LeaderCallStalled stall
@@ -42,8 +44,8 @@ record ResourceFaultPolicy(
     };
   }
 
-  private boolean canRunJobOn(int workerCount) {
-    return cluster.getAllocations().listActiveJobs().stream()
-        .allMatch(job -> workerCount >= job.getMinWorkerCount());
+  private boolean canRunJobWithout(WorkerInfo worker, int healthyCount) {
+    ReplicatedJob job = cluster.getAllocations().findJobOfWorker(worker.getIncarnation());
+    return job == null || healthyCount >= job.getMinWorkerCount();
   }
 }

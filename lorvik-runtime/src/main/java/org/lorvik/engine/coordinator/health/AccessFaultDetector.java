@@ -169,7 +169,9 @@ public final class AccessFaultDetector extends Detector {
   }
 
   private List<WorkerInfo> listReplacements() {
-    return workers.getUsableWorkers().stream().filter(worker -> !isSuspect(worker)).toList();
+    return workers.getObtainableWorkers(job.getReplicated()).stream()
+        .filter(worker -> !isSuspect(worker))
+        .toList();
   }
 
   private boolean showsRepair(Failure failure, WorkerMessage message) {

@@ -132,7 +132,7 @@ public sealed interface FailureReport {
   /**
    * The leader can access the location that a worker cannot.
    *
-   * @param hasReplacement whether some usable worker has had no such fault
+   * @param hasReplacement whether a usable worker that is free or has the job has had no such fault
    * @param affectedIds the workers that have had one
    */
   record WorkerAccessFault(

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.lorvik.engine.coordinator.FakeLeader;
@@ -60,6 +62,22 @@ class RecordSequenceTest {
     proposal.onApplied().run();
     appendRecords(records, 2);
     assertThat(records.getCount()).isEqualTo(expectedCount + 1);
+  }
+
+  @Test
+  void callsMasterAgainOnlyAfterCallForAdoptedRecordHasEnded() {
+    LeaderContext context = leader.createContext();
+    RecordSequence records =
+        new RecordSequence(
+            new ActiveJob(context, job), context, new MoveCosts(), new Master(0), _ -> {});
+    records.tryAppendRecord(List.of(), TimeCategory.TIME_RECOVERY);
+    records.adoptRecords(Map.of(0, SuperstepRecord.getDefaultInstance()));
+
+    records.tryAppendRecord(List.of(), TimeCategory.TIME_RECOVERY);
+    assertThat(leader.pendingWork).hasSize(1);
+
+    appendRecords(records, 2);
+    assertThat(records.getCount()).isEqualTo(2);
   }
 
   private void appendRecords(RecordSequence records, int count) {

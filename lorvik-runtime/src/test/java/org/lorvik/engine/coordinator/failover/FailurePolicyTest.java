@@ -37,6 +37,7 @@ import org.lorvik.engine.coordinator.health.FailureReport.WorkerSilent;
 import org.lorvik.engine.coordinator.health.Link;
 import org.lorvik.engine.coordinator.membership.WorkerRegistry;
 import org.lorvik.engine.coordinator.metadata.ClusterState;
+import org.lorvik.engine.proto.AllocateWorkers;
 import org.lorvik.engine.proto.ClaimedOutput;
 import org.lorvik.engine.proto.ClusterSnapshot;
 import org.lorvik.engine.proto.Command;
@@ -248,6 +249,25 @@ final class FailurePolicyTest {
       assertDecisions(resources.decideResponse(report));
       nowMillis++;
     }
+  }
+
+  @Test
+  void minimumOfOneJobProtectsOnlyItsOwnStalledWorker() {
+    JobSpec.Builder spec = JobSpec.newBuilder().setSubmissionKey("second");
+    spec.getRunBuilder().setMinWorkers(4);
+    cluster.applyCommand(Command.newBuilder().setSubmitJob(spec).build());
+    AllocateWorkers.Builder allocation = AllocateWorkers.newBuilder();
+    allocation.addAllocationsBuilder().setJobId(job.getId()).addIncarnations(1);
+    allocation
+        .addAllocationsBuilder()
+        .setJobId(cluster.getUnfinishedJobs().getLast().getId())
+        .addAllIncarnations(List.of(2L, 3L, 4L));
+    cluster.applyCommand(Command.newBuilder().setAllocateWorkers(allocation).build());
+
+    assertDecisions(
+        resources.decideResponse(new WorkerCallStalled(WORKER, "", 15_000, 3)), Evict.class);
+    assertDecisions(
+        resources.decideResponse(new WorkerCallStalled(createWorker(2), "", 15_000, 3)));
   }
 
   @Test
