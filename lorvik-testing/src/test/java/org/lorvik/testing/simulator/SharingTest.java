@@ -423,7 +423,7 @@ class SharingTest {
                   }
                   each.computeListener =
                       _ -> {
-                        if (each.getComputingWorker() != each.workers.getLast()
+                        if (!each.getComputingWorker().equals(each.workers.getLast())
                             && getOwners(each, 0).contains(each.getComputingWorker().getId())) {
                           each.queue.scheduleEvent(0, each.getComputingWorker()::useSpillReserve);
                         }
