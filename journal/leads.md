@@ -34,7 +34,7 @@ Models found these by reading the code, or saw them once. The README's known iss
 
 - A glob's directory with over 20,000 S3 objects below it costs one serial LIST request per subdirectory.
 - OOM kills of workers without a lasting data directory fail a jar's job only after 12 exits, and never a built-in one. Workers could report their kernel's count of OOM kills.
-- A paused job [blocks the queue](bugs/unmounted-output-blocks-queue.md) if its input's share is unmounted, or if it has no checkpoints.
+- A paused job [blocks the queue](bugs/unmounted-output-blocks-queue.md) if it must reload a stored graph from an unmounted share, if its output's disk is full, or if it has no checkpoints.
 - A job that repeats epochs without end [counts as progressing](bugs/invisible-stall.md).
 - Nothing evicts a worker whose spill file hangs in only some blocks.
 - `Manifests` can leave prepared S3 uploads in `layouts` until `graph delete`.
@@ -48,5 +48,4 @@ Models found these by reading the code, or saw them once. The README's known iss
 - A `drain` request that arrives late may drain a replacement worker with the same id.
 - The eviction of a worker that is cut off from storage took 74 to 205 s.
 - A backslash in an output's name pauses its publication on SeaweedFS.
-- An unfit worker is not exchanged for an idle one while it owns a shard.
 - A duplicate worker id during a brief firewall refusal may evict the healthy worker at once.

@@ -1,6 +1,7 @@
 package org.lorvik.engine.coordinator.failover;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.lorvik.engine.coordinator.context.Timeouts;
 import org.lorvik.engine.coordinator.failover.Decision.ClusterDecision;
 import org.lorvik.engine.coordinator.failover.Decision.Evict;
@@ -9,10 +10,15 @@ import org.lorvik.engine.coordinator.health.FailureReport.LeaderCallStalled;
 import org.lorvik.engine.coordinator.health.FailureReport.ResourceReport;
 import org.lorvik.engine.coordinator.health.FailureReport.WorkerCallStalled;
 import org.lorvik.engine.coordinator.metadata.ClusterState;
+import org.lorvik.engine.coordinator.metadata.ReplicatedJob;
+import org.lorvik.engine.proto.WorkerInfo;
 
 /** Replaces a process whose storage, disk or memory is unusable, although that of others works. */
 record ResourceFaultPolicy(
-    ClusterState cluster, StepDownHistory history, long heartbeatTimeoutMillis) {
+    ClusterState cluster,
+    StepDownHistory history,
+    LongSupplier clockMillis,
+    long heartbeatTimeoutMillis) {
   List<ClusterDecision> decideResponse(ResourceReport report) {
     return switch (report) {
       case WorkerCallStalled stall
@@ -20,16 +26,15 @@ record ResourceFaultPolicy(
                   >= Math.max(
                       Timeouts.STALL_GRACE_MILLIS,
                       Timeouts.STALL_GRACE_FACTOR * heartbeatTimeoutMillis)
-              && canRunJobOn(stall.healthyCount()) ->
+              && canRunJobWithout(stall.worker(), stall.healthyCount()) ->
           List.of(
               Evict.forAccessFault(stall.worker().getIncarnation(), "it " + stall.description()));
-      // Once for the jobs that exist, since their storage may hang for every coordinator.
       case LeaderCallStalled stall
           when stall.confirmedMillis() >= Timeouts.STALL_GRACE_MILLIS
-              && stall.jobNumber() > history.lastStalledJobNumber -> {
-        history.lastStalledJobNumber = cluster.getLastJobNumber();
+              && history.tryRecordStepDown(
+                  stall.job(), cluster.getUnfinishedJobs(), clockMillis.getAsLong()) -> {
         String cause =
-            "a call to %s does not return, although it does on a worker"
+            "a call to %s does not succeed, although it does on a worker"
                 .formatted(stall.description());
         yield List.of(new StepDown(cause, /* isIsolated= */ false));
       }
@@ -39,8 +44,8 @@ record ResourceFaultPolicy(
     };
   }
 
-  private boolean canRunJobOn(int workerCount) {
-    return cluster.getAllocations().listActiveJobs().stream()
-        .allMatch(job -> workerCount >= job.getMinWorkerCount());
+  private boolean canRunJobWithout(WorkerInfo worker, int healthyCount) {
+    ReplicatedJob job = cluster.getAllocations().findJobOfWorker(worker.getIncarnation());
+    return job == null || healthyCount >= job.getMinWorkerCount();
   }
 }

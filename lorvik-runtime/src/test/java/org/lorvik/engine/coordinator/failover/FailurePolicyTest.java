@@ -37,6 +37,8 @@ import org.lorvik.engine.coordinator.health.FailureReport.WorkerSilent;
 import org.lorvik.engine.coordinator.health.Link;
 import org.lorvik.engine.coordinator.membership.WorkerRegistry;
 import org.lorvik.engine.coordinator.metadata.ClusterState;
+import org.lorvik.engine.proto.AllocateWorkers;
+import org.lorvik.engine.proto.ClaimedOutput;
 import org.lorvik.engine.proto.ClusterSnapshot;
 import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.ErrorCode;
@@ -57,8 +59,10 @@ final class FailurePolicyTest {
   private final LivenessPolicy liveness =
       new LivenessPolicy(cluster, workers, /* coordinatorId= */ "c0", /* coordinatorCount= */ 3);
   private final LinkFaultPolicy links = new LinkFaultPolicy(cluster, workers);
+  private long nowMillis;
   private final ResourceFaultPolicy resources =
-      new ResourceFaultPolicy(cluster, history, /* heartbeatTimeoutMillis= */ 1000);
+      new ResourceFaultPolicy(
+          cluster, history, () -> nowMillis, /* heartbeatTimeoutMillis= */ 1000);
   private final ActiveJob job =
       new ActiveJob(context, Objects.requireNonNull(cluster.getAllocations().findExclusiveJob()));
   private final InputPolicy inputs = new InputPolicy(job, context);
@@ -208,7 +212,9 @@ final class FailurePolicyTest {
 
   @Test
   void allowsStalledCallThreeLongHeartbeatTimeouts() {
-    var policy = new ResourceFaultPolicy(cluster, history, /* heartbeatTimeoutMillis= */ 28_000);
+    var policy =
+        new ResourceFaultPolicy(
+            cluster, history, () -> nowMillis, /* heartbeatTimeoutMillis= */ 28_000);
     assertDecisions(policy.decideResponse(new WorkerCallStalled(WORKER, "", 83_999, 3)));
     assertDecisions(
         policy.decideResponse(new WorkerCallStalled(WORKER, "", 84_000, 3)), Evict.class);
@@ -216,9 +222,52 @@ final class FailurePolicyTest {
 
   @Test
   void stepsDownOncePerJobForStalledCall() {
-    var report = new LeaderCallStalled(cluster.getLastJobNumber(), "", 15_000);
+    var report = new LeaderCallStalled(job.getReplicated(), "", 15_000);
     assertDecisions(resources.decideResponse(report), StepDown.class);
     assertDecisions(resources.decideResponse(report));
+  }
+
+  @Test
+  void stepsDownAgainOnceJobHasProgressed() {
+    var report = new LeaderCallStalled(job.getReplicated(), "", 15_000);
+    assertDecisions(resources.decideResponse(report), StepDown.class);
+    cluster.applyCommand(
+        Command.newBuilder()
+            .setJobId(job.getId())
+            .setClaimOutput(ClaimedOutput.newBuilder().setDirectoryName("claim"))
+            .build());
+    assertDecisions(resources.decideResponse(report), StepDown.class);
+    assertDecisions(resources.decideResponse(report));
+  }
+
+  @Test
+  void repeatsStepDownWithoutProgressAfterBackoff() {
+    var report = new LeaderCallStalled(job.getReplicated(), "", 15_000);
+    for (long delayMillis : List.of(600_000L, 1_200_000L, 2_400_000L)) {
+      assertDecisions(resources.decideResponse(report), StepDown.class);
+      nowMillis += delayMillis - 1;
+      assertDecisions(resources.decideResponse(report));
+      nowMillis++;
+    }
+  }
+
+  @Test
+  void minimumOfOneJobProtectsOnlyItsOwnStalledWorker() {
+    JobSpec.Builder spec = JobSpec.newBuilder().setSubmissionKey("second");
+    spec.getRunBuilder().setMinWorkers(4);
+    cluster.applyCommand(Command.newBuilder().setSubmitJob(spec).build());
+    AllocateWorkers.Builder allocation = AllocateWorkers.newBuilder();
+    allocation.addAllocationsBuilder().setJobId(job.getId()).addIncarnations(1);
+    allocation
+        .addAllocationsBuilder()
+        .setJobId(cluster.getUnfinishedJobs().getLast().getId())
+        .addAllIncarnations(List.of(2L, 3L, 4L));
+    cluster.applyCommand(Command.newBuilder().setAllocateWorkers(allocation).build());
+
+    assertDecisions(
+        resources.decideResponse(new WorkerCallStalled(WORKER, "", 15_000, 3)), Evict.class);
+    assertDecisions(
+        resources.decideResponse(new WorkerCallStalled(createWorker(2), "", 15_000, 3)));
   }
 
   @Test
