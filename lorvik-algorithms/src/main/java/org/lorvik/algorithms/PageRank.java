@@ -77,13 +77,13 @@ public final class PageRank implements BatchProgram {
     stopsAtTolerance = parameters.hasValue("tolerance");
     tolerance = parameters.getDouble("tolerance", DEFAULT_TOLERANCE);
     damping = parameters.getDouble("damping", 0.85);
-    iterationCount =
-        ParameterChecks.readIterationCount(
-            parameters, stopsAtTolerance ? Integer.MAX_VALUE : DEFAULT_ITERATION_COUNT);
-    firstStoredSuperstep = stopsAtTolerance ? 0 : iterationCount - 1;
-
     checkParameter(tolerance > 0, "tolerance", "positive", tolerance);
     checkParameter(damping >= 0 && damping < 1, "damping", "at least 0 and below 1", damping);
+    iterationCount =
+        ParameterChecks.readIterationCount(
+            parameters, stopsAtTolerance ? computeIterationLimit() : DEFAULT_ITERATION_COUNT);
+    firstStoredSuperstep = stopsAtTolerance ? 0 : iterationCount - 1;
+
     boolean isWeighted = ParameterChecks.readFlag(parameters, "weighted");
     boolean allowsRounding =
         Math.min(tolerance, DEFAULT_TOLERANCE) * (1 - damping) >= MIN_ROUNDING_MARGIN;
@@ -117,6 +117,17 @@ public final class PageRank implements BatchProgram {
         columns.size() == 1
             ? schema.addDoubleChannel("contributions", options)
             : schema.addDoubleVectorChannel("contributions", columns.size(), options);
+  }
+
+  /**
+   * Returns twice the iterations that exact arithmetic needs at most: the first L1 change is at
+   * most 2, and each iteration multiplies it by at most damping. Any later change is rounding
+   * error.
+   */
+  private int computeIterationLimit() {
+    double exponent =
+        (StrictMath.log(Math.min(tolerance, 1)) - StrictMath.log(2)) / StrictMath.log(damping);
+    return (int) (2 * (Math.ceil(exponent) + 1));
   }
 
   @Override
@@ -203,7 +214,8 @@ public final class PageRank implements BatchProgram {
     double change =
         columns.stream().mapToDouble(column -> column.getChange(master)).max().orElseThrow();
     boolean isConverged = superstep > 0 && change <= tolerance;
-    if (superstep == iterationCount || (stopsAtTolerance && isConverged)) {
+    // A job of an earlier release may be past computeIterationLimit.
+    if (superstep >= iterationCount || (stopsAtTolerance && isConverged)) {
       master.setSummary("converged", Boolean.toString(isConverged));
       master.setSummary("iterations", Integer.toString(superstep));
       master.setSummary("l1_change", Double.toString(change));

@@ -126,6 +126,22 @@ class AlgorithmsTest {
   }
 
   @Test
+  void pageRankStopsIfRoundingErrorExceedsTolerance() {
+    LocalJob job = LocalJob.forProgram(Algorithms.findProgramClass("pagerank").orElseThrow());
+    for (int page = 1; page <= 2000; page++) {
+      job.addEdge(page, 0).addEdge(0, page);
+    }
+
+    LocalResult result = job.setParameter("tolerance", 1e-17).setPartitionCount(1).runJob();
+
+    assertThat(result.getSummary())
+        .containsEntry("converged", "false")
+        .containsEntry("iterations", "494");
+    assertThat(result.getDoubleValues().get(0L))
+        .isCloseTo((0.85 + 0.15 / 2001) / 1.85, within(1e-12));
+  }
+
+  @Test
   void pageRankStopsAtTheFirstLimit() {
     List<Edge> edges = createRandomEdges(new Random(1));
     LocalResult fixed = runProgram("pagerank", edges, Map.of("iterations", "5"));
