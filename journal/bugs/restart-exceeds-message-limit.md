@@ -4,4 +4,4 @@
 - **Cause.** The limit on a shard's report of superstep 0 also applied to a redo.
 - **Fix.** A worker that redoes a superstep 0 whose record the leader has sends that report in parts.
 - **Test.** `resources/restart_exceeds_message_limit`.
-- **Cost and limits.** No protocol change. Until superstep 0 has a record, the limit still applies to the shards of a recovery, as it would to a job that started on those workers.
+- **Cost and limits.** No protocol change. [A later fix](loss-in-first-superstep-fails-job.md) replaces this rule.

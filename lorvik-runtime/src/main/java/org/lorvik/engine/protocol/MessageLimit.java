@@ -1,6 +1,8 @@
 package org.lorvik.engine.protocol;
 
+import java.util.List;
 import org.lorvik.engine.proto.Progress;
+import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerMessage;
 
 /** The size limit of a control message. A receiver closes its connection on a larger one. */
@@ -10,14 +12,18 @@ public final class MessageLimit {
 
   private MessageLimit() {}
 
+  /** Returns whether no shard was replaced: a job's shard ids start at 0, and are never reused. */
+  public static boolean isInitialPlacement(List<ShardAssignment> shards) {
+    return shards.stream().allMatch(shard -> shard.getId() < shards.size());
+  }
+
   /**
    * Returns whether a worker may send {@code message}. Its reports may exceed the limit, and are
-   * then sent in parts, because it may have adopted partitions. The first superstep reports on
-   * every partition, so the leader has already held as many bytes.
-   *
-   * @param redoesFirstSuperstep whether the leader has had all reports of superstep 0 before
+   * then sent in parts, because it may have adopted partitions. Only a shard of the initial
+   * placement has a limit, in superstep 0. That superstep reports on every partition, and a later
+   * placement does not add to the total.
    */
-  public static boolean allowsMessage(WorkerMessage message, boolean redoesFirstSuperstep) {
+  public static boolean allowsMessage(WorkerMessage message, boolean hasInitialPlacement) {
     if (message.getSerializedSize() <= MAX_BYTES) {
       return true;
     }
@@ -26,7 +32,7 @@ public final class MessageLimit {
         && progress.getReportsList().stream()
             .allMatch(
                 report ->
-                    redoesFirstSuperstep
+                    !hasInitialPlacement
                         || report.getSuperstep() > 0
                         || report.getSerializedSize() <= MAX_BYTES);
   }

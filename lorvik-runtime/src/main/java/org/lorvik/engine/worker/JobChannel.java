@@ -1,12 +1,14 @@
 package org.lorvik.engine.worker;
 
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.proto.Failure;
+import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.MessageLimit;
 import org.lorvik.engine.protocol.Scheduler;
@@ -26,7 +28,7 @@ final class JobChannel {
       new EnumMap<>(Scheduler.ExecutorKind.class);
   private @Nullable Runnable onIdle;
   private volatile boolean hasReportedMemoryShortage;
-  private boolean redoesFirstSuperstep;
+  private boolean hasInitialPlacement = true;
 
   JobChannel(
       long jobNumber,
@@ -107,16 +109,16 @@ final class JobChannel {
     hasReportedMemoryShortage = true;
   }
 
-  /** Exempts the reports of superstep 0 from {@link MessageLimit}. */
-  void markFirstSuperstepRedo() {
-    redoesFirstSuperstep = true;
+  /** Sets the placement on which the {@link MessageLimit} of reports depends. */
+  void setShards(List<ShardAssignment> shards) {
+    hasInitialPlacement = MessageLimit.isInitialPlacement(shards);
   }
 
   void sendMessage(WorkerMessage.Builder message) {
     if (!isClosed) {
 
       WorkerMessage built = message.setJobNumber(jobNumber).build();
-      if (!MessageLimit.allowsMessage(built, redoesFirstSuperstep)) {
+      if (!MessageLimit.allowsMessage(built, hasInitialPlacement)) {
         built =
             WorkerMessage.newBuilder()
                 .setJobNumber(jobNumber)

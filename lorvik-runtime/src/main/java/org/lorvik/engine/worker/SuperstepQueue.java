@@ -67,10 +67,6 @@ final class SuperstepQueue {
     if (!receiver.tryAddBatch(command.getSuperstep(), command.getBatch())) {
       return;
     }
-    // The leader forwards batches in each superstep that has no record yet.
-    if (command.getSuperstep() == 0 && !command.getForwardsBatches()) {
-      channel.markFirstSuperstepRedo();
-    }
     SuperstepRun run = runFactory.createRun(command, lastRun);
     lastRun = run;
     runs.add(run);

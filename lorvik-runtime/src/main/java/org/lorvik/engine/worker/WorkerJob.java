@@ -316,6 +316,7 @@ final class WorkerJob {
   private void startEpoch(CoordinatorMessage message) {
     closeEpoch();
     program.setProgramHeap(message.getConfigure().getProgramHeap());
+    channel.setShards(message.getConfigure().getShardsList());
     move.startEpoch(message.getConfigure());
     WorkerEpoch newEpoch =
         new WorkerEpoch(createJobScope(), message.getEpoch(), message.getConfigure());
