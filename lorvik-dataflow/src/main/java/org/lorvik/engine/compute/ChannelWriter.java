@@ -174,6 +174,7 @@ final class ChannelWriter {
 
   /** Completes the outbox and returns its digest. */
   long finishOutbox() {
+    outbox.checkCounts();
     return outbox.finishSuperstep(frontierSize, digest);
   }
 

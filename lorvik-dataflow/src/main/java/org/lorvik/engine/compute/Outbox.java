@@ -9,7 +9,6 @@ import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.compute.message.MessageSegments;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.program.ChannelSpec;
-import org.lorvik.engine.program.Reducer;
 
 /**
  * What one partition sent on one channel in its last superstep, before an encoding is chosen. This
@@ -35,12 +34,12 @@ public class Outbox {
     this.spec = spec;
     this.topology = topology;
     this.senderList = MessageList.createEvictable(bufferManager);
-    // The sender combines each list, and the rounding of a sum of doubles would depend on their
-    // bounds.
-    boolean mayDivide = spec.reducer() != Reducer.DOUBLE_SUM;
-    this.localMessages = new MessageSegments(bufferManager, /* mayDivide= */ true);
-    this.indexMessages = new MessageSegments(bufferManager, mayDivide);
-    this.idMessages = new MessageSegments(bufferManager, mayDivide);
+    this.localMessages =
+        new MessageSegments(bufferManager, /* mayDivide= */ true, /* hasCountLimit= */ true);
+    this.indexMessages =
+        new MessageSegments(bufferManager, spec.allowsDividedLists(), /* hasCountLimit= */ true);
+    this.idMessages =
+        new MessageSegments(bufferManager, spec.allowsDividedLists(), /* hasCountLimit= */ true);
   }
 
   /** Returns the number of senders that a dense encoding can carry, plus their out-degrees. */
@@ -175,18 +174,24 @@ public class Outbox {
     // These keys become offsets in the partition's columns.
     checkKeys(senderList, 0);
     for (MessageSegments messages : getSegments()) {
-      for (boolean isLast = false; !isLast; ) {
-        isLast = !input.skipLong(EARLIER_LIST_MARKER);
-        MessageList list = isLast ? messages.getLastList() : messages.insertList();
-        try (var _ = list.getBuffers().getManager().openWorkingSet()) {
-          input.readMessages(list);
+      while (input.skipLong(EARLIER_LIST_MARKER)) {
+        readList(input, messages, /* isLastList= */ false);
+      }
+      readList(input, messages, /* isLastList= */ true);
+    }
+  }
+
+  /** Divides a stored list, whose length depends on the memory of the worker that filled it. */
+  private void readList(StateInput input, MessageSegments messages, boolean isLastList) {
+    input.readMessages(
+        messages.getMaxListLength(),
+        isLastPart -> isLastList && isLastPart ? messages.getLastList() : messages.insertList(),
+        list -> {
           if (messages.equals(localMessages)) {
             checkKeys(list, topology.getFirstVertexIndex());
           }
           list.sealMessages();
-        }
-      }
-    }
+        });
   }
 
   /** Called when the partition closes. */
@@ -224,7 +229,14 @@ public class Outbox {
 
   final void addMessage(KeySpace keySpace, long key, long bits) {
     boolean isLocal = keySpace == KeySpace.INDEX && topology.containsIndex(key);
-    (isLocal ? localMessages : getMessages(keySpace)).prepareList().addMessage(key, bits);
+    (isLocal ? localMessages : getMessages(keySpace)).addMessage(key, bits);
+  }
+
+  /** Fails the job if the superstep has sent too many messages. */
+  final void checkCounts() {
+    localMessages.checkCount();
+    // On a clustered graph, the messages to ids later become messages to indexes.
+    MessageList.checkCount(indexMessages.getCount() + idMessages.getCount());
   }
 
   private void checkKeys(MessageList list, long firstKey) {

@@ -62,13 +62,12 @@ final class PartitionView extends SuperstepValues implements GraphPartition, Aut
   }
 
   private final class Messages implements LongMessages {
-    private final long values;
+    private final PartitionChannelReader reader;
     private final int count;
 
-    Messages(UncombinedReader reader) {
-      boolean hasMessage = reader.hasPointToPointMessage(0);
-      values = hasMessage ? reader.getSortedAddress(0) : 0;
-      count = hasMessage ? (int) ((reader.getSortedAddress(1) - values) / Long.BYTES) : 0;
+    Messages(PartitionChannelReader reader) {
+      this.reader = reader;
+      this.count = reader.getCount();
     }
 
     @Override
@@ -78,7 +77,13 @@ final class PartitionView extends SuperstepValues implements GraphPartition, Aut
 
     @Override
     public long getLong(int index) {
-      return NativeMemory.getLong(values, checkIndex(index, count));
+      checkIndex(index, count);
+      try {
+        return reader.getLong(index);
+      } catch (Throwable failure) {
+        cursor.recordFailure(failure);
+        throw failure;
+      }
     }
   }
 
@@ -264,7 +269,7 @@ final class PartitionView extends SuperstepValues implements GraphPartition, Aut
   @Override
   public LongMessages getMessages(PartitionChannel channel) {
     checkOpen();
-    return new Messages((UncombinedReader) readers[channel.index()]);
+    return new Messages((PartitionChannelReader) readers[channel.index()]);
   }
 
   @Override

@@ -5,8 +5,11 @@ import static org.lorvik.engine.memory.NativeMemory.setLong;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.compute.message.MessageRun;
 import org.lorvik.engine.memory.ColumnCodec;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
@@ -76,7 +79,7 @@ public final class StateInput implements AutoCloseable {
 
   public void readBytes(long size, long target) {
     close();
-    copyBytes(checkSize(size), target);
+    copyBytes(0, size, target);
     skipBytes(size);
   }
 
@@ -93,12 +96,61 @@ public final class StateInput implements AutoCloseable {
     readColumn(count, readLong(), target);
   }
 
+  /** Reads one undivided list, and pins it in this thread's working set. */
   void readMessages(MessageList target) {
-    long count = getLong(peekBytes(checkSize(Long.BYTES)), 0);
-    long maxSize = Math.min(remainingBytes, MessageList.getMaxEncodedSize(count));
-    long source = peekBytes(maxSize);
-    MessageList.checkMessages(source, maxSize);
-    skipBytes(target.decodeMessages(source));
+    readMessages(Integer.MAX_VALUE, _ -> target, _ -> {});
+    target.pinMessages();
+  }
+
+  /**
+   * Reverses {@link MessageList#encodeMessages} into consecutive lists of at most {@code maxCount}
+   * messages, and pins only one at a time.
+   *
+   * @param selectList returns the next list, given whether it is the last
+   * @param onFilled runs while that list is pinned
+   */
+  void readMessages(
+      int maxCount, Function<Boolean, MessageList> selectList, Consumer<MessageList> onFilled) {
+    int count = MessageList.checkStoredCount(readLong());
+    long keyBytes = peekColumnSize(0, count);
+    long valueBytes = peekColumnSize(keyBytes, count);
+    int start = 0;
+    do {
+      int length = Math.min(count - start, maxCount & -ColumnCodec.BLOCK_LENGTH);
+      MessageList list = selectList.apply(start + length == count);
+      try (var _ = list.getBuffers().getManager().openWorkingSet()) {
+        list.setCount(length);
+        MessageRun run = list.getRun(0, length);
+        peekColumnRange(0, start, length, run.keys());
+        peekColumnRange(keyBytes, start, length, run.values());
+        onFilled.accept(list);
+      }
+      start += length;
+    } while (start < count);
+    skipBytes(keyBytes + valueBytes);
+  }
+
+  /** Returns the size of the column that starts after {@code offset} bytes. */
+  private long peekColumnSize(long offset, int count) {
+    close();
+    try (NativeBuffer size = parts.getFirst().getManager().acquireBuffer(Integer.BYTES)) {
+      copyBytes(offset + ColumnCodec.getSizeOffset(count), Integer.BYTES, size.getAddress());
+      return checkSize(NativeMemory.getInt(size.getAddress(), 0));
+    }
+  }
+
+  private void peekColumnRange(long columnOffset, int start, int count, long target) {
+    if (count > 0) {
+      try (NativeBuffer range =
+          parts.getFirst().getManager().acquireBuffer(ColumnCodec.getMaxEncodedSize(count))) {
+        ColumnCodec.copyRange(
+            (offset, size, address) -> copyBytes(columnOffset + offset, size, address),
+            start,
+            count,
+            range.getAddress());
+        ColumnCodec.decodeColumn(range.getAddress(), count, 0, target);
+      }
+    }
   }
 
   /** Returns the address of the next {@code size} bytes, which is valid until the next read. */
@@ -111,18 +163,24 @@ public final class StateInput implements AutoCloseable {
       }
     } else {
       window = part.getManager().acquireBuffer(size);
-      copyBytes(size, window.getAddress());
+      copyBytes(0, size, window.getAddress());
     }
     return window.getAddress();
   }
 
-  private void copyBytes(long size, long target) {
-    long offset = partOffset;
+  /** Copies {@code size} bytes that start after the next {@code skippedBytes}. */
+  private void copyBytes(long skippedBytes, long size, long target) {
+    Objects.checkFromIndexSize(skippedBytes, size, remainingBytes);
+    long offset = partOffset + skippedBytes;
     long copiedBytes = 0;
-    for (int index = partIndex; copiedBytes < size; index++, offset = 0) {
-      long length = Math.min(size - copiedBytes, parts.get(index).getSize() - offset);
-      parts.get(index).readBytes(offset, NativeMemory.getSegment(target + copiedBytes, length));
-      copiedBytes += length;
+    for (int index = partIndex; copiedBytes < size; index++) {
+      NativeBuffer part = parts.get(index);
+      long length = Math.min(size - copiedBytes, part.getSize() - offset);
+      if (length > 0) {
+        part.readBytes(offset, NativeMemory.getSegment(target + copiedBytes, length));
+        copiedBytes += length;
+      }
+      offset = Math.max(0, offset - part.getSize());
     }
   }
 }

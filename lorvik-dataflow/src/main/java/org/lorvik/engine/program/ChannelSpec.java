@@ -18,6 +18,8 @@ import org.lorvik.engine.proto.LayoutKey;
  * @param property the index of the property that the channel sends or must improve, and else -1
  * @param roundedBitCount the number of low bits that are rounded to 0 in export slots
  * @param vectorWordCount the number of int64 in a message of a vector channel, and else 0
+ * @param targetsPartitions whether each message is for a whole partition, with its first vertex as
+ *     the key
  */
 public record ChannelSpec(
     String name,
@@ -28,7 +30,8 @@ public record ChannelSpec(
     boolean carriesBytes,
     int property,
     int roundedBitCount,
-    int vectorWordCount) {
+    int vectorWordCount,
+    boolean targetsPartitions) {
   // Arbitrary. A program that sends these bits only takes the point-to-point path.
   public static final long UNCOMBINED_ABSENT_BITS = 0xFFF7_4C6F_7276_696BL;
 
@@ -53,7 +56,12 @@ public record ChannelSpec(
         carriesBytes,
         property,
         roundedBitCount,
-        0);
+        0,
+        false);
+  }
+
+  static ChannelSpec forPartitions(String name) {
+    return new ChannelSpec(name, null, null, null, false, false, NO_PROPERTY, 0, 0, true);
   }
 
   static ChannelSpec forLabels(String name, Direction direction, int property) {
@@ -111,7 +119,8 @@ public record ChannelSpec(
         false,
         NO_PROPERTY,
         element.roundedBitCount,
-        VectorWidths.countWords(name, width, isByte ? Byte.BYTES : Long.BYTES));
+        VectorWidths.countWords(name, width, isByte ? Byte.BYTES : Long.BYTES),
+        false);
   }
 
   static ChannelSpec forBytes(String name, ChannelOptions options) {
@@ -137,7 +146,8 @@ public record ChannelSpec(
             carriesBytes,
             property,
             roundedBitCount,
-            vectorWordCount);
+            vectorWordCount,
+            targetsPartitions);
   }
 
   /** Returns this channel with a property that its messages must improve. */
@@ -152,6 +162,19 @@ public record ChannelSpec(
               + " dense");
     }
     return new ChannelSpec(name, reducer, edges, edgeFunction, false, false, improvedProperty, 0);
+  }
+
+  /**
+   * Returns whether a sender may divide its messages into lists. It combines each list, except one
+   * of vectors, and the rounding of a sum of doubles would depend on their bounds.
+   */
+  public boolean allowsDividedLists() {
+    return reducer != Reducer.DOUBLE_SUM || vectorWordCount > 0;
+  }
+
+  /** Returns whether a receiver holds all of its point-to-point messages in one buffer. */
+  public boolean groupsMessagesByVertex() {
+    return reducer == null && !targetsPartitions;
   }
 
   public boolean hasProperty() {

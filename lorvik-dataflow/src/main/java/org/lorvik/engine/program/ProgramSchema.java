@@ -180,7 +180,7 @@ public final class ProgramSchema implements Schema {
 
   @Override
   public PartitionChannel addPartitionChannel(String name) {
-    return new PartitionChannel(addLongChannel(name, ChannelOptions.toVertices()).index());
+    return new PartitionChannel(addChannel(ChannelSpec.forPartitions(name)));
   }
 
   @Override

@@ -21,6 +21,7 @@ import org.lorvik.api.LongArray;
 import org.lorvik.api.LongProperty;
 import org.lorvik.engine.channel.registry.ChannelKinds;
 import org.lorvik.engine.compute.message.KeySpace;
+import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.exchange.ShardChannel;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.memory.BufferManager;
@@ -166,6 +167,55 @@ class PartitionCodecTest {
 
       assertThat(restored.getOutbox(0).getMessages(KeySpace.ID).getCount()).isOne();
       assertThat(restored.getOutbox(1).isEmpty()).isTrue();
+    }
+    bufferManager.freeUnusedBuffers();
+  }
+
+  @Example
+  void restoresMessageListThatExceedsTheMemory() throws IOException {
+    int count = 200_003;
+    var _ = schema.addLongChannel("values", ChannelOptions.toVertices());
+    List<ShardChannel> channels = ChannelKinds.bindChannels(schema, graph);
+    try (PartitionTopology topology = new PartitionTopology(graph, 0, List.of());
+        Partition saved = new Partition(topology, schema, channels, bufferManager)) {
+      Random random = new Random(1);
+      try (var _ = bufferManager.openWorkingSet()) {
+        for (int index = 0; index < count; index++) {
+          saved.getOutbox(0).addMessage(KeySpace.ID, index % 7 * index, random.nextLong());
+        }
+      }
+      List<NativeBuffer> parts = new ArrayList<>();
+      try (PackedState state = saved.encodeState()) {
+        for (NativeBuffer part : state.getParts()) {
+          for (long offset = 0; offset < part.getSize(); offset += 50_001) {
+            NativeBuffer copy =
+                bufferManager.allocateBuffer(Math.min(50_001, part.getSize() - offset));
+            part.readBytes(offset, copy.getSegment());
+            copy.unpin();
+            parts.add(copy);
+          }
+        }
+      }
+      bufferManager.setLimitBytes(1 << 20);
+
+      try (Partition restored = new Partition(topology, schema, channels, bufferManager)) {
+        restored.decodeState(parts);
+
+        random.setSeed(1);
+        int index = 0;
+        for (MessageList list : restored.getOutbox(0).getMessages(KeySpace.ID).getLists()) {
+          try (var _ = bufferManager.openWorkingSet()) {
+            list.pinMessages();
+            for (int position = 0; position < list.getCount(); position++, index++) {
+              assertThat(list.getKey(position)).isEqualTo(index % 7 * index);
+              assertThat(list.getValue(position)).isEqualTo(random.nextLong());
+            }
+          }
+        }
+        assertThat(index).isEqualTo(count);
+      } finally {
+        parts.forEach(NativeBuffer::close);
+      }
     }
     bufferManager.freeUnusedBuffers();
   }

@@ -18,12 +18,40 @@ import org.lorvik.engine.job.JobFailedException;
  * NativeAllocator#PADDING_BYTES} past the end.
  */
 public final class ColumnCodec {
-  private static final int BLOCK_LENGTH = 64;
+  public static final int BLOCK_LENGTH = 64;
   private static final int HEADER_BYTES = 20;
   // Offsets are int32, so an encoded column is below 2 GiB.
   private static final int MAX_COUNT = 250_000_000;
 
+  /** An encoded column that need not be in memory. */
+  public interface EncodedBytes {
+    /** Throws IndexOutOfBoundsException for a range that does not exist. */
+    void copyBytes(long offset, long size, long target);
+  }
+
   private ColumnCodec() {}
+
+  /** Returns the offset of the int32 that is the size of a column with {@code count} values. */
+  public static long getSizeOffset(int count) {
+    return getDataOffset(count) - Integer.BYTES;
+  }
+
+  /**
+   * Copies the values {@code [start, start + count)} of {@code source} to {@code target}, as a
+   * column that {@link #checkColumn} has accepted. {@code start} is a multiple of {@link
+   * #BLOCK_LENGTH}, and so is {@code count} unless the range is the last.
+   */
+  public static void copyRange(EncodedBytes source, int start, int count, long target) {
+    long dataOffset = getDataOffset(count);
+    long maxSize = getMaxEncodedSize(count);
+    source.copyBytes(getSizeOffset(start), dataOffset, target);
+    int firstOffset = getInt(target, 0);
+    for (long header = target; header < target + dataOffset; header += HEADER_BYTES) {
+      setInt(header, 0, (int) (getInt(header, 0) - firstOffset + dataOffset));
+    }
+    source.copyBytes(
+        firstOffset, checkColumn(target, count, maxSize) - dataOffset, target + dataOffset);
+  }
 
   /** Returns the capacity that encoding needs, or fails the job if {@code count} is too large. */
   public static long getMaxEncodedSize(int count) {

@@ -4,6 +4,7 @@ import org.lorvik.engine.compute.ChannelReader;
 import org.lorvik.engine.compute.CombinedReader;
 import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.compute.Partition;
+import org.lorvik.engine.compute.PartitionChannelReader;
 import org.lorvik.engine.compute.UncombinedReader;
 import org.lorvik.engine.exchange.ChannelExchange;
 import org.lorvik.engine.exchange.ExchangeContext;
@@ -26,6 +27,9 @@ final class DirectChannel extends ShardChannel {
 
   @Override
   public ChannelReader createReader(int threadIndex) {
+    if (getSpec().targetsPartitions()) {
+      return new PartitionChannelReader(this);
+    }
     return getSpec().reducer() == null ? new UncombinedReader(this) : new CombinedReader(this);
   }
 

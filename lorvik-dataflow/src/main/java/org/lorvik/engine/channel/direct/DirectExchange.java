@@ -14,7 +14,7 @@ import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.message.InputRun;
 import org.lorvik.engine.compute.message.KeySpace;
-import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.compute.message.MessageSegments;
 import org.lorvik.engine.exchange.ChannelExchange;
 import org.lorvik.engine.exchange.Chunk;
 import org.lorvik.engine.exchange.ChunkStream;
@@ -35,7 +35,7 @@ public class DirectExchange implements ChannelExchange {
   private final SparseInbox indexInbox;
   private final SparseInbox idInbox;
   // Messages within a partition are neither sorted, sent nor logged.
-  private final MessageList[] localLists;
+  private final MessageSegments[] localLists;
 
   protected DirectExchange(ExchangeContext context, BoundChannel channel, ShardAssignment shard) {
     int partitionCount = shard.getPartitionCount();
@@ -43,13 +43,14 @@ public class DirectExchange implements ChannelExchange {
     this.channel = channel;
     this.combiner = channel.getCombiner();
     this.indexStream =
-        new MessageStream(
-            context, channel.getIndex(), Chunk.Type.INDEX_MESSAGES, 2 * partitionCount);
-    this.idStream =
-        new MessageStream(context, channel.getIndex(), Chunk.Type.ID_MESSAGES, partitionCount);
-    this.indexInbox = new SparseInbox(context, KeySpace.INDEX, shard);
-    this.idInbox = new SparseInbox(context, KeySpace.ID, shard);
-    this.localLists = MessageStream.createLists(context, partitionCount);
+        new MessageStream(context, channel, Chunk.Type.INDEX_MESSAGES, 2 * partitionCount);
+    this.idStream = new MessageStream(context, channel, Chunk.Type.ID_MESSAGES, partitionCount);
+    boolean hasCountLimit = channel.getSpec().groupsMessagesByVertex();
+    this.indexInbox = new SparseInbox(context, KeySpace.INDEX, shard, hasCountLimit);
+    this.idInbox = new SparseInbox(context, KeySpace.ID, shard, hasCountLimit);
+    this.localLists =
+        MessageStream.createLists(
+            context, channel.getSpec(), /* mayDivide= */ true, partitionCount);
   }
 
   @Override
@@ -94,11 +95,8 @@ public class DirectExchange implements ChannelExchange {
   @Override
   public final ChannelInput getInput(int partitionIndex, Partition partition, long denseChannels) {
     List<InputRun> runs = new ArrayList<>();
-    MessageList localList = localLists[partitionIndex];
-    localList.addViewTo(runs);
-    for (MessageList list : partition.getOutbox(channel.getIndex()).getLocalMessages().getLists()) {
-      list.addViewTo(runs);
-    }
+    localLists[partitionIndex].addViewsTo(runs);
+    partition.getOutbox(channel.getIndex()).getLocalMessages().addViewsTo(runs);
     indexInbox.addRuns(partitionIndex, partition.getTopology(), runs);
     idInbox.addRuns(partitionIndex, partition.getTopology(), runs);
     return new ChannelInput(
@@ -138,8 +136,8 @@ public class DirectExchange implements ChannelExchange {
       int threadIndex,
       Outbox outbox,
       boolean isDense,
-      MessageList localList,
-      MessageList remoteList) {}
+      MessageSegments localList,
+      MessageSegments remoteList) {}
 
   /** Returns a partition's input besides its point-to-point messages, or null if it has none. */
   protected ChannelInput.@Nullable NeighborValues findNeighborValues(
@@ -186,18 +184,20 @@ public class DirectExchange implements ChannelExchange {
       boolean isDense,
       @Nullable LogSegment segment) {
     Outbox outbox = partition.getOutbox(channel.getIndex());
-    MessageList expanded = indexStream.getOwnList(2 * partitionIndex);
+    MessageSegments expanded = indexStream.getOwnSegments(2 * partitionIndex);
     if (expandsValues(outbox, isDense)) {
       // An epoch change can repeat the encoding before the messages were consumed.
       localLists[partitionIndex].clearMessages();
       partition.pinState();
       expandValues(threadIndex, outbox, isDense, localLists[partitionIndex], expanded);
-      localLists[partitionIndex].sealMessages();
+      localLists[partitionIndex].getLastList().sealMessages();
+      localLists[partitionIndex].checkCount();
+      expanded.checkCount();
     }
     // Sorting an outbox again changes nothing, so a checkpoint may hold it in either order.
     MessageSorter sorter = context.sorters[threadIndex];
     sorter.sortMessages(expanded, combiner);
-    indexStream.addList(2 * partitionIndex, expanded, segment);
+    indexStream.addLists(2 * partitionIndex, expanded.getLists(), segment);
     sorter.sortMessages(outbox.getMessages(KeySpace.INDEX), combiner);
     indexStream.addLists(
         2 * partitionIndex + 1, outbox.getMessages(KeySpace.INDEX).getLists(), segment);

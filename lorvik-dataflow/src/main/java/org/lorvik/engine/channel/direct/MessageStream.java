@@ -4,14 +4,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.engine.compute.BoundChannel;
 import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.compute.message.MessageRun;
+import org.lorvik.engine.compute.message.MessageSegments;
 import org.lorvik.engine.exchange.Chunk;
 import org.lorvik.engine.exchange.ChunkStream;
 import org.lorvik.engine.exchange.ExchangeContext;
@@ -19,6 +19,7 @@ import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.PinBatch;
 import org.lorvik.engine.memory.ScratchBuffer;
+import org.lorvik.engine.program.ChannelSpec;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /**
@@ -32,31 +33,40 @@ public final class MessageStream implements ChunkStream {
   private final ExchangeContext context;
   private final int channel;
   private final Chunk.Type type;
-  private final MessageList[] ownLists;
+  private final MessageSegments[] ownLists;
   // By list index, the parts that are not empty: own lists, or those of an outbox.
   private final List<List<MessageList>> parts;
-  // The restored parts after each list's first.
-  private final Queue<MessageList> restoredParts = new ConcurrentLinkedQueue<>();
   private volatile boolean hasMessages;
   private volatile @Nullable LogSegment logSegment;
   private List<MessageList> batch = List.of();
 
-  public MessageStream(ExchangeContext context, int channel, Chunk.Type type, int listCount) {
+  public MessageStream(
+      ExchangeContext context, BoundChannel channel, Chunk.Type type, int listCount) {
     this.context = context;
-    this.channel = channel;
+    this.channel = channel.getIndex();
     this.type = type;
-    this.ownLists = createLists(context, listCount);
+    this.ownLists =
+        createLists(context, channel.getSpec(), channel.getSpec().allowsDividedLists(), listCount);
     this.parts = new ArrayList<>(Collections.nCopies(listCount, List.of()));
   }
 
-  static MessageList[] createLists(ExchangeContext context, int count) {
-    return Stream.generate(() -> MessageList.createEvictable(context.bufferManager))
+  static MessageSegments[] createLists(
+      ExchangeContext context, ChannelSpec spec, boolean mayDivide, int count) {
+    return Stream.generate(
+            () ->
+                new MessageSegments(
+                    context.bufferManager, mayDivide, spec.groupsMessagesByVertex()))
         .limit(count)
-        .toArray(MessageList[]::new);
+        .toArray(MessageSegments[]::new);
   }
 
   /** Returns an empty list to fill and pass to {@link #addList} within one working set. */
   public MessageList getOwnList(int listIndex) {
+    return getOwnSegments(listIndex).getLastList();
+  }
+
+  /** Like {@link #getOwnList}, for {@link #addLists}. */
+  MessageSegments getOwnSegments(int listIndex) {
     hasMessages = true;
     return ownLists[listIndex];
   }
@@ -140,9 +150,7 @@ public final class MessageStream implements ChunkStream {
       hasMessages = false;
 
       Collections.fill(parts, List.of());
-      restoredParts.forEach(MessageList::clearMessages);
-      restoredParts.clear();
-      for (MessageList list : ownLists) {
+      for (MessageSegments list : ownLists) {
         list.clearMessages();
       }
     }
@@ -154,20 +162,17 @@ public final class MessageStream implements ChunkStream {
 
   private void restoreParts(LogSegment segment, int listIndex, ScratchBuffer scratch)
       throws IOException {
-    List<MessageList> lists = new ArrayList<>();
-    for (int part = 0; segment.hasEntry(getEntryKey(listIndex, part)); part++) {
-      MessageList list = getOwnList(listIndex);
-      if (part > 0) {
-        list = MessageList.createEvictable(context.bufferManager);
-        restoredParts.add(list);
-      }
+    MessageSegments messages = getOwnSegments(listIndex);
+    boolean isLast = false;
+    for (int part = 0; !isLast; part++) {
+      isLast = !segment.hasEntry(getEntryKey(listIndex, part + 1));
+      MessageList list = isLast ? messages.getLastList() : messages.insertList();
       try (var _ = context.bufferManager.openWorkingSet()) {
         list.decodeMessages(segment.readEntry(getEntryKey(listIndex, part), scratch));
         list.sealMessages();
       }
-      lists.add(list);
     }
-    addLists(listIndex, lists, null);
+    addLists(listIndex, messages.getLists(), null);
   }
 
   private void logBatch(List<Long> entryKeys) {

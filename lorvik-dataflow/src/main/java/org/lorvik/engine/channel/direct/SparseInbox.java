@@ -34,6 +34,8 @@ final class SparseInbox {
 
   private final ExchangeContext context;
   private final KeySpace keySpace;
+  // With a combiner, the count would depend on the bounds of the senders' lists.
+  private final boolean hasCountLimit;
   private final long[] firstKeys;
   private final int firstPartition;
   private final int partitionCount;
@@ -41,7 +43,9 @@ final class SparseInbox {
   private final List<List<NativeBuffer>> runsByPartition;
   private boolean hasMessages;
 
-  SparseInbox(ExchangeContext context, KeySpace keySpace, ShardAssignment shard) {
+  SparseInbox(
+      ExchangeContext context, KeySpace keySpace, ShardAssignment shard, boolean hasCountLimit) {
+    this.hasCountLimit = hasCountLimit;
     this.context = context;
     this.keySpace = keySpace;
     this.firstKeys = context.getFirstKeys(keySpace);
@@ -149,11 +153,13 @@ final class SparseInbox {
   private void appendRun(int partitionIndex, NativeBuffer run) {
     List<NativeBuffer> runs = runsByPartition.get(partitionIndex);
     runs.add(run);
-    long size = 0;
-    for (NativeBuffer each : runs) {
-      size += each.getSize();
+    if (hasCountLimit) {
+      long size = 0;
+      for (NativeBuffer each : runs) {
+        size += each.getSize();
+      }
+      MessageList.checkCount(size / MESSAGE_BYTES);
     }
-    MessageList.checkCount(size / MESSAGE_BYTES);
   }
 
   /** Counts the messages, and copies them if there are {@code targets}. */

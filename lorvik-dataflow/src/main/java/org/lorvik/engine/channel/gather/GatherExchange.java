@@ -8,7 +8,7 @@ import org.lorvik.engine.channel.direct.DirectExchange;
 import org.lorvik.engine.compute.ChannelInput;
 import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.compute.Partition;
-import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.compute.message.MessageSegments;
 import org.lorvik.engine.exchange.Chunk;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.ExchangeContext;
@@ -133,8 +133,8 @@ public class GatherExchange extends DirectExchange implements SlotExchange {
       int threadIndex,
       Outbox outbox,
       boolean isDense,
-      MessageList localList,
-      MessageList remoteList) {
+      MessageSegments localList,
+      MessageSegments remoteList) {
     ((GatherOutbox) outbox).expandValues(threadIndex, localList, remoteList);
   }
 

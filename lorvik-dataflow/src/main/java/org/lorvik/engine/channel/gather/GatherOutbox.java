@@ -10,7 +10,7 @@ import org.lorvik.engine.compute.OutboxValuesCodec;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.StateInput;
 import org.lorvik.engine.compute.message.KeySpace;
-import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.compute.message.MessageSegments;
 import org.lorvik.engine.graph.Adjacency;
 import org.lorvik.engine.graph.PartitionLayout;
 import org.lorvik.engine.memory.BufferManager;
@@ -72,12 +72,7 @@ public class GatherOutbox extends Outbox {
     for (EdgeDirection direction : channel.getEdgeDirections()) {
       Adjacency edges = topology.getEdges(direction, channel.hasEdgeFunction());
       expandValue(
-          threadIndex,
-          edges,
-          vertex,
-          bits,
-          getLocalMessages().prepareList(),
-          getMessages(KeySpace.INDEX).prepareList());
+          threadIndex, edges, vertex, bits, getLocalMessages(), getMessages(KeySpace.INDEX));
     }
   }
 
@@ -146,7 +141,7 @@ public class GatherOutbox extends Outbox {
   }
 
   /** Turns each vertex's value into one message per edge, for this partition or for others. */
-  final void expandValues(int threadIndex, MessageList localList, MessageList remoteList) {
+  final void expandValues(int threadIndex, MessageSegments localList, MessageSegments remoteList) {
     if (frontierSize == 0) {
       return;
     }
@@ -199,7 +194,7 @@ public class GatherOutbox extends Outbox {
   }
 
   private void expandColumn(
-      int threadIndex, Adjacency edges, MessageList localList, MessageList remoteList) {
+      int threadIndex, Adjacency edges, MessageSegments localList, MessageSegments remoteList) {
     int vertexCount = topology.getVertexCount();
     for (int vertex = 0; vertex < vertexCount; vertex++) {
       long bits = getLong(values, vertex);
@@ -214,8 +209,8 @@ public class GatherOutbox extends Outbox {
       Adjacency edges,
       int vertex,
       long bits,
-      MessageList localList,
-      MessageList remoteList) {
+      MessageSegments localList,
+      MessageSegments remoteList) {
     DoubleBinaryOperator function = channel.getEdgeFunction(threadIndex);
     int end = edges.getFirstEdge(vertex + 1);
     for (int edge = edges.getFirstEdge(vertex); edge < end; edge++) {

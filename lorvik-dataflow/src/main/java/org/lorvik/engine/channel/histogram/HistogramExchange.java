@@ -2,7 +2,7 @@ package org.lorvik.engine.channel.histogram;
 
 import org.lorvik.engine.channel.gather.GatherExchange;
 import org.lorvik.engine.compute.Outbox;
-import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.compute.message.MessageSegments;
 import org.lorvik.engine.exchange.ExchangeContext;
 import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.engine.proto.ShardAssignment;
@@ -26,10 +26,11 @@ final class HistogramExchange extends GatherExchange {
       int threadIndex,
       Outbox outbox,
       boolean isDense,
-      MessageList localList,
-      MessageList remoteList) {
+      MessageSegments localList,
+      MessageSegments remoteList) {
     if (isDense) {
-      ((HistogramOutbox) outbox).addCountedPartials(scratches[threadIndex], remoteList);
+      ((HistogramOutbox) outbox)
+          .addCountedPartials(scratches[threadIndex], remoteList.prepareList());
     } else {
       super.expandValues(threadIndex, outbox, isDense, localList, remoteList);
     }

@@ -141,10 +141,7 @@ final class MonotoneExchange extends DirectExchange {
             : List.of();
     this.candidates =
         new MessageStream(
-            context,
-            channelIndex,
-            MonotoneChunks.CANDIDATES,
-            coversGraph ? slices.size() : groupCount);
+            context, channel, MonotoneChunks.CANDIDATES, coversGraph ? slices.size() : groupCount);
     this.memory = new BufferGroup(context.bufferManager);
     this.frontier =
         new BitmapStream(

@@ -13,7 +13,7 @@ import org.lorvik.engine.compute.ChannelInput;
 import org.lorvik.engine.compute.ChannelReader;
 import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.compute.Partition;
-import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.compute.message.MessageSegments;
 import org.lorvik.engine.exchange.ChannelExchange;
 import org.lorvik.engine.exchange.ExchangeContext;
 import org.lorvik.engine.graph.StoredGraph;
@@ -59,8 +59,8 @@ final class VectorChannel extends GatherChannel {
           int threadIndex,
           Outbox outbox,
           boolean isDense,
-          MessageList localList,
-          MessageList remoteList) {
+          MessageSegments localList,
+          MessageSegments remoteList) {
         ((VectorOutbox) outbox)
             .expandVectors(threadIndex, context.scratches[threadIndex], remoteList);
       }

@@ -78,7 +78,7 @@ final class VectorOutbox extends Outbox implements ChannelInput.NeighborValues {
    * Turns the vectors into messages to other partitions. A cache combines most of those to one
    * target.
    */
-  void expandVectors(int threadIndex, ScratchBuffer scratch, MessageList remoteList) {
+  void expandVectors(int threadIndex, ScratchBuffer scratch, MessageSegments remoteList) {
     long[] targets = new long[CACHE_LENGTH];
     long usedBits =
         scratch.reserveLongs(CACHE_LENGTH / Long.SIZE + (long) CACHE_LENGTH * channel.wordCount);

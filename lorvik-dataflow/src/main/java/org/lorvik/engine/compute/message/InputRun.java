@@ -15,6 +15,10 @@ public final class InputRun {
     this.memory = memory;
   }
 
+  public int getCount() {
+    return run.count();
+  }
+
   public void readMessages(Consumer<MessageRun> reader) {
     memory.pin();
     try {

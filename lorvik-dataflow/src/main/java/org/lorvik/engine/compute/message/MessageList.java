@@ -182,8 +182,7 @@ public final class MessageList {
   }
 
   public static long getMaxEncodedSize(long messageCount) {
-    return Long.BYTES
-        + 2 * ColumnCodec.getMaxEncodedSize((int) Objects.checkIndex(messageCount, MAX_COUNT + 1L));
+    return Long.BYTES + 2 * ColumnCodec.getMaxEncodedSize(checkStoredCount(messageCount));
   }
 
   /** Writes the count and both packed columns, and returns the number of bytes. */
@@ -249,10 +248,15 @@ public final class MessageList {
     isSealed = false;
   }
 
+  /** Returns the count field of encoded messages, or throws IndexOutOfBoundsException. */
+  public static int checkStoredCount(long count) {
+    return (int) Objects.checkIndex(count, MAX_COUNT + 1L);
+  }
+
   /** Returns the count of encoded messages, after checking both columns against {@code maxSize}. */
-  public static int checkMessages(long source, long maxSize) {
+  private static int checkMessages(long source, long maxSize) {
     long size = Objects.checkIndex(Long.BYTES, maxSize);
-    int count = (int) Objects.checkIndex(getLong(source, 0), MAX_COUNT + 1L);
+    int count = checkStoredCount(getLong(source, 0));
     size += ColumnCodec.checkColumn(source + size, count, maxSize - size);
     ColumnCodec.checkColumn(source + size, count, maxSize - size);
     return count;

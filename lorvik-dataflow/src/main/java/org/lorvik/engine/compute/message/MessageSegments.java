@@ -5,8 +5,8 @@ import java.util.List;
 import org.lorvik.engine.memory.BufferManager;
 
 /**
- * An outbox's messages in send order, as consecutive lists. Only the last one stays in the sender's
- * working set, so a partition may send more than fits in memory.
+ * A partition's messages in send order, as consecutive lists. Only the last one stays in the
+ * sender's working set, so a partition may send more than fits in memory.
  *
  * <p>The lists' bounds depend on the memory, so they must not change any result.
  */
@@ -16,12 +16,17 @@ public final class MessageSegments {
 
   private final BufferManager bufferManager;
   private final int maxSegmentLength;
+  private final boolean hasCountLimit;
   private final MessageList lastList;
   private List<MessageList> lists;
 
-  /** Unless {@code mayDivide}, there is only one list. */
-  public MessageSegments(BufferManager bufferManager, boolean mayDivide) {
+  /**
+   * Unless {@code mayDivide}, there is only one list. If {@code hasCountLimit}, the limit of {@link
+   * MessageList#checkCount} applies to all lists together.
+   */
+  public MessageSegments(BufferManager bufferManager, boolean mayDivide, boolean hasCountLimit) {
     this.bufferManager = bufferManager;
+    this.hasCountLimit = hasCountLimit;
     this.maxSegmentLength =
         mayDivide
             ? Math.clamp(
@@ -45,7 +50,7 @@ public final class MessageSegments {
   /** Returns the list for the next messages, after it has moved a full one out of the way. */
   public MessageList prepareList() {
     if (lastList.getCount() >= maxSegmentLength) {
-      MessageList.checkCount(getCount());
+      checkCount();
       try (var _ = bufferManager.openWorkingSet()) {
         MessageList segment = insertList();
         segment.addRun(lastList.getRun(0, lastList.getCount()));
@@ -54,6 +59,22 @@ public final class MessageSegments {
       lastList.setCount(0);
     }
     return lastList;
+  }
+
+  public void addMessage(long key, long value) {
+    prepareList().addMessage(key, value);
+  }
+
+  /** Must follow the last addition, since the earlier checks depend on the lists' bounds. */
+  public void checkCount() {
+    if (hasCountLimit) {
+      MessageList.checkCount(getCount());
+    }
+  }
+
+  /** Returns the count at which a list is full. */
+  public int getMaxListLength() {
+    return maxSegmentLength;
   }
 
   /** Returns a new, empty list that precedes the last one. */
@@ -65,6 +86,13 @@ public final class MessageSegments {
 
   public boolean isEmpty() {
     return lastList.getCount() == 0 && lists.size() == 1;
+  }
+
+  /** Adds a view of each list that is not empty to {@code runs}. */
+  public void addViewsTo(List<InputRun> runs) {
+    for (int index = 0; index < lists.size(); index++) {
+      lists.get(index).addViewTo(runs);
+    }
   }
 
   public long getCount() {
