@@ -2,7 +2,6 @@ package org.lorvik.engine.shard;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -10,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.function.IntFunction;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.graph.StringDictionary;
 import org.lorvik.engine.memory.BufferManager;
@@ -105,8 +103,8 @@ final class OutputWriter {
       long bits = TopCollector.convertSortKey(row.getSortKey(), isOutputDouble);
       manifest.addTopValues(
           row.toBuilder()
-              .setId(truncateText(createIdColumn(List.of()).formatValue(row.getVertexId())))
-              .setValue(truncateText(createValueColumn(0, List.of()).formatValue(bits))));
+              .setId(truncateText(createIdColumn().formatValue(row.getVertexId())))
+              .setValue(truncateText(createValueColumn(0).formatValue(bits))));
     }
     return manifest.build();
   }
@@ -126,28 +124,29 @@ final class OutputWriter {
     for (int column = 0; column < columns.size(); column++) {
       names.add(programColumns.getOutputName(column));
     }
+    List<ResultColumn> types = createColumns();
     ResultWriter.writeRowGroups(
         output,
         names,
-        createColumns(List.of(), _ -> List.of()),
+        types,
         rows.rowCount,
         sink -> {
           // A request for memory waits for every open working set. So a thread opens one only after
           // its waits for a permit and for the writer's heap.
           try (var _ = bufferManager.openWorkingSet()) {
             rows.sortRows();
-            sink.addRows(createColumns(rows.getIds(), rows::getValues));
+            sink.addRows(types, rows.rowCount, rows::readRows);
           }
         },
         format,
         /* quotesNullWords= */ false);
   }
 
-  private List<ResultColumn> createColumns(
-      List<MemorySegment> ids, IntFunction<List<MemorySegment>> valuesByColumn) {
-    List<ResultColumn> results = new ArrayList<>(List.of(createIdColumn(ids)));
+  /** Returns columns without rows. */
+  private List<ResultColumn> createColumns() {
+    List<ResultColumn> results = new ArrayList<>(List.of(createIdColumn()));
     for (int column = 0; column < columns.size(); column++) {
-      results.add(createValueColumn(column, valuesByColumn.apply(column)));
+      results.add(createValueColumn(column));
     }
     return results;
   }
@@ -162,21 +161,21 @@ final class OutputWriter {
         Locale.ROOT, "part-%0" + digitCount + "d%s", file, format.getFileExtension());
   }
 
-  private ResultColumn createIdColumn(List<MemorySegment> ids) {
+  private ResultColumn createIdColumn() {
     if (graph.getProperties().getUnsignedIds()) {
-      return new ResultColumn.UnsignedLongs(ids);
+      return new ResultColumn.UnsignedLongs(List.of());
     }
     StringDictionary dictionary = graph.getDictionary();
     return dictionary == null
-        ? new ResultColumn.Longs(ids)
-        : new ResultColumn.Strings(ids, dictionary, dictionary.getMaxStringBytes());
+        ? new ResultColumn.Longs(List.of())
+        : new ResultColumn.Strings(List.of(), dictionary, dictionary.getMaxStringBytes());
   }
 
-  private ResultColumn createValueColumn(int column, List<MemorySegment> values) {
+  private ResultColumn createValueColumn(int column) {
     return switch (columns.get(column).type()) {
-      case VERTEX_ID -> createIdColumn(values);
-      case DOUBLE -> new ResultColumn.Doubles(values);
-      case LONG -> new ResultColumn.Longs(values);
+      case VERTEX_ID -> createIdColumn();
+      case DOUBLE -> new ResultColumn.Doubles(List.of());
+      case LONG -> new ResultColumn.Longs(List.of());
     };
   }
 

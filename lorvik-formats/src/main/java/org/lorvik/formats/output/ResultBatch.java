@@ -28,8 +28,18 @@ final class ResultBatch {
   final boolean isUnsigned;
   byte @Nullable [][] strings;
 
-  private ResultBatch(ResultColumn column, long firstRow, int rowCount) {
-    values = new long[rowCount];
+  private ResultBatch(ResultColumn column, long[] values) {
+    this.values = values;
+    isDouble = column instanceof ResultColumn.Doubles;
+    isUnsigned = column instanceof ResultColumn.UnsignedLongs;
+    for (int row = 0; isUnsigned && row < values.length; row++) {
+      values[row] ^= Long.MIN_VALUE;
+    }
+  }
+
+  /** Fills {@code values} from the segments of {@code column}. */
+  static void copyValues(ResultColumn column, long firstRow, long[] values) {
+    int rowCount = values.length;
     // The batch's row at which the segment starts.
     long segmentRow = -firstRow;
     for (MemorySegment segment : column.segments()) {
@@ -40,11 +50,6 @@ final class ResultBatch {
             segment, VALUE, (start - segmentRow) * Long.BYTES, values, start, end - start);
       }
       segmentRow += segment.byteSize() / Long.BYTES;
-    }
-    isDouble = column instanceof ResultColumn.Doubles;
-    isUnsigned = column instanceof ResultColumn.UnsignedLongs;
-    for (int row = 0; isUnsigned && row < values.length; row++) {
-      values[row] ^= Long.MIN_VALUE;
     }
   }
 
@@ -81,20 +86,22 @@ final class ResultBatch {
   }
 
   static void forEachBatch(ResultWriter.RowGroups groups, Consumer consumer) throws IOException {
-    groups.scanGroups(columns -> forEachBatch(columns, consumer));
+    groups.scanGroups(
+        (columns, rowCount, reader) -> forEachBatch(columns, rowCount, reader, consumer));
   }
 
   /** The batches ignore the segments' bounds, which depend on the placement. */
-  static void forEachBatch(List<ResultColumn> columns, Consumer consumer) throws IOException {
+  private static void forEachBatch(
+      List<ResultColumn> columns, long totalCount, ResultWriter.RowReader reader, Consumer consumer)
+      throws IOException {
     int maxRowCount = columns.stream().mapToInt(ResultBatch::getMaxRowCount).min().orElseThrow();
-    long totalCount =
-        columns.getFirst().segments().stream().mapToLong(MemorySegment::byteSize).sum()
-            / Long.BYTES;
     for (long row = 0; row < totalCount; row += maxRowCount) {
       int rowCount = (int) Math.min(maxRowCount, totalCount - row);
+      long[][] valuesByColumn = new long[columns.size()][rowCount];
+      reader.readRows(row, valuesByColumn);
       ResultBatch[] batches = new ResultBatch[columns.size()];
       for (int column = 0; column < batches.length; column++) {
-        batches[column] = new ResultBatch(columns.get(column), row, rowCount);
+        batches[column] = new ResultBatch(columns.get(column), valuesByColumn[column]);
       }
       decodeStrings(columns, batches);
       consumer.writeBatch(batches);

@@ -10,9 +10,29 @@ import org.lorvik.formats.input.ids.FieldValues;
 
 /** Writes a job's result from columns with segments of equal sizes. */
 public final class ResultWriter {
-  /** Receives consecutive rows as columns, which are valid during the call. */
+  /** Reads rows that need not be in memory together. */
+  public interface RowReader {
+    /** Fills one array per column, starting with the group's row {@code firstRow}. */
+    void readRows(long firstRow, long[][] valuesByColumn);
+  }
+
+  /** Receives consecutive rows, which are valid during the call. */
   public interface GroupSink {
-    void addRows(List<ResultColumn> columns) throws IOException;
+    /** {@code columns} give only the types. */
+    void addRows(List<ResultColumn> columns, long rowCount, RowReader reader) throws IOException;
+
+    default void addRows(List<ResultColumn> columns) throws IOException {
+      long byteCount =
+          columns.getFirst().segments().stream().mapToLong(MemorySegment::byteSize).sum();
+      addRows(
+          columns,
+          byteCount / Long.BYTES,
+          (firstRow, valuesByColumn) -> {
+            for (int column = 0; column < valuesByColumn.length; column++) {
+              ResultBatch.copyValues(columns.get(column), firstRow, valuesByColumn[column]);
+            }
+          });
+    }
   }
 
   /** Produces the rows of one file. */

@@ -77,7 +77,8 @@ class WritersTest {
     ResultColumn column = new ResultColumn.Longs(segments);
     List<long[]> batches = new ArrayList<>();
 
-    ResultBatch.forEachBatch(List.of(column, column), columns -> batches.add(columns[0].values));
+    ResultBatch.forEachBatch(
+        sink -> sink.addRows(List.of(column, column)), columns -> batches.add(columns[0].values));
 
     assertThat(batches).extracting(batch -> batch.length).containsExactly(16_384, 16_384, 7232);
     assertThat(batches.stream().flatMapToLong(Arrays::stream).toArray()).isEqualTo(values);

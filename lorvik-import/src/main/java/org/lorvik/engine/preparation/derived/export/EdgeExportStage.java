@@ -104,7 +104,7 @@ public final class EdgeExportStage implements DerivationStage {
       ResultWriter.writeRowGroups(
           output,
           columnNames,
-          new RowBuffer(task.getGraph(), columnNames.size(), _ -> {}).getColumns(),
+          new RowBuffer(task.getGraph(), columnNames.size(), (_, _, _) -> {}).getColumns(),
           maxRowCount,
           sink -> {
             RowBuffer rows = new RowBuffer(task.getGraph(), columnNames.size(), sink);
