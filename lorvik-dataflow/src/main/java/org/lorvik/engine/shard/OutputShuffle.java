@@ -1,16 +1,21 @@
 package org.lorvik.engine.shard;
 
 import static org.lorvik.engine.memory.NativeMemory.findLowerBound;
+import static org.lorvik.engine.memory.NativeMemory.getLong;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.compute.message.MessageRun;
 import org.lorvik.engine.graph.OutputFiles;
@@ -71,18 +76,55 @@ final class OutputShuffle {
       long firstFile,
       BitSet skippedFiles,
       BiConsumer<ShardAssignment, NativeBuffer> sink) {
+    int[][] filesByPartition = new int[partitions.size()][];
     context.runLoop(
-        files.getFileCount(),
+        partitions.size(),
+        (_, index) -> filesByPartition[index] = listFiles(partitions.get(index)));
+    Map<Integer, List<Partition>> partitionsByFile = new HashMap<>();
+    for (int index = 0; index < partitions.size(); index++) {
+      for (int file : filesByPartition[index]) {
+        partitionsByFile.computeIfAbsent(file, _ -> new ArrayList<>()).add(partitions.get(index));
+      }
+    }
+    List<Integer> sentFiles =
+        partitionsByFile.keySet().stream()
+            .filter(file -> !skippedFiles.get(file))
+            .sorted(
+                Comparator.comparingInt(
+                    file -> Math.floorMod(file - firstFile, files.getFileCount())))
+            .toList();
+    context.runLoop(
+        sentFiles.size(),
         (_, index) -> {
-          int file = (int) ((firstFile + index) % files.getFileCount());
-          if (skippedFiles.get(file)) {
-            return;
-          }
+          int file = sentFiles.get(index);
           ShardAssignment writer =
               Objects.requireNonNull(shardsByFirstIndex.floorEntry(files.getFirstRank(file)))
                   .getValue();
-          createPayloads(partitions, file, payload -> sink.accept(writer, payload));
+          createPayloads(
+              Objects.requireNonNull(partitionsByFile.get(file)),
+              file,
+              payload -> sink.accept(writer, payload));
         });
+  }
+
+  /** Returns the files that have a row of {@code partition}. */
+  private int[] listFiles(Partition partition) {
+    IntStream.Builder result = IntStream.builder();
+    long ids = partition.getTopology().getVertices().getIdsAddress();
+    for (int row = 0; row < partition.getTopology().getVertexCount(); ) {
+      int file = files.findFile(getLong(ids, row));
+      result.add(file);
+      row = findEndRow(partition, file);
+    }
+    return result.build().toArray();
+  }
+
+  private int findEndRow(Partition partition, int file) {
+    long ids = partition.getTopology().getVertices().getIdsAddress();
+    int count = partition.getTopology().getVertexCount();
+    return file + 1 == files.getFileCount()
+        ? count
+        : findLowerBound(ids, count, files.getFirstId(file + 1));
   }
 
   private void createPayloads(List<Partition> partitions, int file, Consumer<NativeBuffer> sink) {
@@ -106,14 +148,9 @@ final class OutputShuffle {
       long ids = partition.getTopology().getVertices().getIdsAddress();
       int count = partition.getTopology().getVertexCount();
       int start = findLowerBound(ids, count, files.getFirstId(file));
-      int end =
-          file + 1 == files.getFileCount()
-              ? count
-              : findLowerBound(ids, count, files.getFirstId(file + 1));
-      if (start < end) {
-        runs.add(
-            new MessageRun(ids, partition.getColumnAddress(property), count).getSlice(start, end));
-      }
+      runs.add(
+          new MessageRun(ids, partition.getColumnAddress(property), count)
+              .getSlice(start, findEndRow(partition, file)));
     }
     return runs;
   }

@@ -30,6 +30,20 @@ public final class OutputFiles {
     return idMap.getFirstIds()[firstRanges[file]];
   }
 
+  /** Returns the file of an id of the graph. */
+  public int findFile(long id) {
+    int low = 0;
+    for (int high = getFileCount() - 1; low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      if (getFirstId(middle) <= id) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
   /** Returns the number of rows before {@code file}, which may be the file count. */
   public long getFirstRank(int file) {
     return idMap.getFirstRanks()[firstRanges[file]];
