@@ -1,14 +1,18 @@
 package org.lorvik.engine.log;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.job.DamagedBufferException;
 import org.lorvik.engine.job.MemoryLimitException;
@@ -23,22 +27,28 @@ import org.slf4j.LoggerFactory;
  * One shard's outboxes of one superstep, as independently readable entries. Thread-safe.
  *
  * <p>An entry stays in memory until it is on disk, so a failed write loses nothing. Its extent has
- * a header (magic number, version, shard, superstep) and then the entries. Their offsets and CRC32C
- * values stay in memory, because only the process that wrote a log reads it. Each {@link LogSpace}
- * gets an identical extent, and a read uses the first intact one.
+ * a header (magic number, version, shard, superstep), the entries, and an <i>index</i> with each
+ * entry's key, size and CRC32C. Only the index's size and CRC32C stay in memory, and only the
+ * process that wrote a log reads it. Each {@link LogSpace} gets an identical extent, and a read
+ * uses the first intact one.
  */
 public final class LogSegment {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogSegment.class);
   private static final int MAGIC = 0x4C564B4C;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int HEADER_BYTES = 16;
+  private static final int INDEX_BYTES_PER_ENTRY = 2 * Long.BYTES + Integer.BYTES;
 
   // Writes of this size cost the kernel less than one write per entry.
   private static final int BLOCK_BYTES = 256 << 10;
 
   private final int shard;
   private final int superstep;
-  private final Map<Long, Entry> entries = new ConcurrentSkipListMap<>();
+  private final AtomicLong segmentBytes = new AtomicLong();
+  // Null while only the disk has the index.
+  private volatile @Nullable Map<Long, Entry> entries = new ConcurrentSkipListMap<>();
+  // The location of the index, once the whole segment is written.
+  private volatile @Nullable Entry index;
   private final List<LogSpace.Extent> extents = new CopyOnWriteArrayList<>();
   private volatile boolean hasLoggedDamage;
 
@@ -49,16 +59,29 @@ public final class LogSegment {
 
   /** Adds an entry and takes and unpins {@code content}. */
   public void addEntry(long key, NativeBuffer content) {
-    entries.put(key, new Entry(content));
+    segmentBytes.addAndGet(content.getSize() + INDEX_BYTES_PER_ENTRY);
+    Objects.requireNonNull(entries).put(key, new Entry(content));
   }
 
+  /** May read the index, and throws UncheckedIOException if that fails. */
   public boolean hasEntry(long key) {
-    return entries.containsKey(key);
+    try {
+      return loadEntries().containsKey(key);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Frees the heap of an index that a read has loaded. */
+  public void unloadIndex() {
+    if (index != null) {
+      entries = null;
+    }
   }
 
   /** Reads an existing entry into {@code scratch}, and returns its address. */
   public long readEntry(long key, ScratchBuffer scratch) throws IOException {
-    Entry entry = Objects.requireNonNull(entries.get(key));
+    Entry entry = Objects.requireNonNull(loadEntries().get(key));
     long address = scratch.reserveBytes(entry.size);
     MemorySegment destination = NativeMemory.getSegment(address, entry.size);
     synchronized (entry) {
@@ -67,30 +90,18 @@ public final class LogSegment {
         return address;
       }
     }
-    for (int index = 0; ; index++) {
-      try {
-        readVerifiedBytes(extents.get(index), entry, destination);
-        return address;
-      } catch (IOException exception) {
-        if (index == extents.size() - 1) {
-          throw exception;
-        }
-        if (!hasLoggedDamage) {
-          hasLoggedDamage = true;
-          LOGGER.warn("reading the replica of a log segment: {}", exception.getMessage());
-        }
-      }
-    }
+    readIntactBytes(entry, destination);
+    return address;
   }
 
-  /** Returns the number of bytes in the entries. */
+  /** Returns the number of bytes in the entries and their index. */
   public long getSize() {
-    return entries.values().stream().mapToLong(entry -> entry.size).sum();
+    return segmentBytes.get();
   }
 
   /** Writes the entries and frees their memory. Called once, after the last entry was added. */
   public void writeToDisk(LogSpace... spaces) throws IOException {
-    if (entries.isEmpty()) {
+    if (getSize() == 0) {
       return;
     }
     long size = HEADER_BYTES + getSize();
@@ -101,46 +112,82 @@ public final class LogSegment {
 
       MemorySegment block = arena.allocate(Math.min(BLOCK_BYTES, size));
       block.asByteBuffer().putInt(MAGIC).putInt(FORMAT_VERSION).putInt(shard).putInt(superstep);
-      writeEntries(block);
+      index = writeEntries(new BlockWriter(block), arena);
     }
+    unloadIndex();
   }
 
   /** Frees the memory and the file, after the last read and the write have returned. */
   public void releaseSegment() {
-    entries.values().forEach(Entry::freeContent);
+    Map<Long, Entry> loadedEntries = entries;
+    if (loadedEntries != null) {
+      loadedEntries.values().forEach(Entry::freeContent);
+    }
     extents.forEach(LogSpace.Extent::releaseExtent);
   }
 
-  /** Writes the header, which {@code block} starts with, and the entries. */
-  private void writeEntries(MemorySegment block) throws IOException {
-    List<Entry> copiedEntries = new ArrayList<>();
-    long writtenOffset = 0;
-    long offset = HEADER_BYTES;
-    for (Entry entry : entries.values()) {
+  /** Writes the entries and the index, and returns the latter's location. */
+  private Entry writeEntries(BlockWriter writer, Arena arena) throws IOException {
+    Map<Long, Entry> addedEntries = Objects.requireNonNull(entries);
+    MemorySegment indexContent = arena.allocate((long) addedEntries.size() * INDEX_BYTES_PER_ENTRY);
+    ByteBuffer indexBytes = indexContent.asByteBuffer();
+    for (var keyAndEntry : addedEntries.entrySet()) {
+      Entry entry = keyAndEntry.getValue();
       NativeBuffer content = Objects.requireNonNull(entry.content);
       pinContent(content);
       try {
-        entry.offset = offset;
-        for (long end = offset + entry.size; offset < end; ) {
-          long size = Math.min(end - offset, BLOCK_BYTES - offset % BLOCK_BYTES);
-          MemorySegment.copy(
-              content.getSegment(), offset - entry.offset, block, offset - writtenOffset, size);
-          offset += size;
-          if (offset % BLOCK_BYTES == 0) {
-            writeBytes(writtenOffset, block.asSlice(0, offset - writtenOffset));
-            writtenOffset = offset;
-            copiedEntries.forEach(Entry::freeContent);
-            copiedEntries.clear();
-          }
-        }
-        entry.checksum = NativeMemory.computeChecksum(content.getSegment());
+        writer.appendEntry(entry, content.getSegment());
       } finally {
         content.unpin();
       }
-      copiedEntries.add(entry);
+      indexBytes.putLong(keyAndEntry.getKey()).putLong(entry.size).putInt(entry.checksum);
     }
-    writeBytes(writtenOffset, block.asSlice(0, offset - writtenOffset));
-    copiedEntries.forEach(Entry::freeContent);
+    Entry indexEntry = new Entry(indexContent.byteSize(), 0, 0);
+    writer.appendEntry(indexEntry, indexContent);
+    writer.flushBlock();
+    return indexEntry;
+  }
+
+  private Map<Long, Entry> loadEntries() throws IOException {
+    Map<Long, Entry> loadedEntries = entries;
+    if (loadedEntries == null) {
+      loadedEntries = readIndex(Objects.requireNonNull(index));
+      entries = loadedEntries;
+    }
+    return loadedEntries;
+  }
+
+  private Map<Long, Entry> readIndex(Entry indexEntry) throws IOException {
+    Map<Long, Entry> entriesByKey = new HashMap<>();
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment content = arena.allocate(indexEntry.size);
+      readIntactBytes(indexEntry, content);
+      long offset = HEADER_BYTES;
+      for (ByteBuffer bytes = content.asByteBuffer(); bytes.hasRemaining(); ) {
+        long key = bytes.getLong();
+        long size = bytes.getLong();
+        entriesByKey.put(key, new Entry(size, offset, bytes.getInt()));
+        offset += size;
+      }
+    }
+    return entriesByKey;
+  }
+
+  private void readIntactBytes(Entry entry, MemorySegment destination) throws IOException {
+    for (int extentIndex = 0; ; extentIndex++) {
+      try {
+        readVerifiedBytes(extents.get(extentIndex), entry, destination);
+        return;
+      } catch (IOException exception) {
+        if (extentIndex == extents.size() - 1) {
+          throw exception;
+        }
+        if (!hasLoggedDamage) {
+          hasLoggedDamage = true;
+          LOGGER.warn("reading the replica of a log segment: {}", exception.getMessage());
+        }
+      }
+    }
   }
 
   private static void pinContent(NativeBuffer content) throws IOException {
@@ -148,12 +195,6 @@ public final class LogSegment {
       content.pin();
     } catch (MemoryLimitException | DamagedBufferException exception) {
       throw new IOException(exception.getMessage(), exception);
-    }
-  }
-
-  private void writeBytes(long offset, MemorySegment source) throws IOException {
-    for (LogSpace.Extent extent : extents) {
-      extent.writeBytes(offset, source);
     }
   }
 
@@ -167,6 +208,42 @@ public final class LogSegment {
     }
   }
 
+  /** Appends to a block that starts with the header, and writes each full block to all extents. */
+  private final class BlockWriter {
+    private final MemorySegment block;
+    // The entries that end in the block.
+    private final List<Entry> copiedEntries = new ArrayList<>();
+    private long writtenOffset;
+    private long offset = HEADER_BYTES;
+
+    BlockWriter(MemorySegment block) {
+      this.block = block;
+    }
+
+    void appendEntry(Entry entry, MemorySegment content) throws IOException {
+      entry.offset = offset;
+      for (long end = offset + entry.size; offset < end; ) {
+        long size = Math.min(end - offset, BLOCK_BYTES - offset % BLOCK_BYTES);
+        MemorySegment.copy(content, offset - entry.offset, block, offset - writtenOffset, size);
+        offset += size;
+        if (offset % BLOCK_BYTES == 0) {
+          flushBlock();
+        }
+      }
+      entry.checksum = NativeMemory.computeChecksum(content);
+      copiedEntries.add(entry);
+    }
+
+    void flushBlock() throws IOException {
+      for (LogSpace.Extent extent : extents) {
+        extent.writeBytes(writtenOffset, block.asSlice(0, offset - writtenOffset));
+      }
+      writtenOffset = offset;
+      copiedEntries.forEach(Entry::freeContent);
+      copiedEntries.clear();
+    }
+  }
+
   private static final class Entry {
     final long size;
     @Nullable NativeBuffer content;
@@ -177,6 +254,12 @@ public final class LogSegment {
       this.size = content.getSize();
       this.content = content;
       content.sealContent().unpin();
+    }
+
+    Entry(long size, long offset, int checksum) {
+      this.size = size;
+      this.offset = offset;
+      this.checksum = checksum;
     }
 
     synchronized void freeContent() {

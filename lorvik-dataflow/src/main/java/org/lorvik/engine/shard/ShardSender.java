@@ -45,13 +45,17 @@ final class ShardSender implements AutoCloseable {
   }
 
   void replayOutboxes(int superstep, Delivery delivery) {
-    exchange.replayOutboxes(delivery, log.getSegment(superstep));
+    LogSegment segment = log.getSegment(superstep);
+    exchange.replayOutboxes(delivery, segment);
+    segment.unloadIndex();
   }
 
   /** Sends the current outboxes, which are those of {@code superstep}. */
   void sendOutboxes(int superstep, Delivery delivery) {
     if (log.hasSegment(superstep)) {
-      networkBytes = exchange.resendOutboxes(partitions, delivery, log.getSegment(superstep));
+      LogSegment segment = log.getSegment(superstep);
+      networkBytes = exchange.resendOutboxes(partitions, delivery, segment);
+      segment.unloadIndex();
     } else {
       ExportRequest request = createRequest(superstep, delivery);
       finishRequest(request, exchange.sendOutboxes(request));

@@ -23,6 +23,7 @@ import org.lorvik.engine.memory.ScratchBuffer;
 
 class LogSegmentTest {
   private static final int HEADER_BYTES = 16;
+  private static final int INDEX_BYTES_PER_ENTRY = 20;
   private static final long FILE_BYTES = 8 << 20;
 
   @TempDir Path directory;
@@ -122,6 +123,25 @@ class LogSegmentTest {
   }
 
   @Test
+  void keepsIndexOfWrittenSegmentOnlyOnDisk() throws IOException {
+    LogSegment segment = new LogSegment(0, 0);
+    List<byte[]> entries = addEntries(segment, new Random(7), 500);
+    segment.writeToDisk(new LogSpace(new FileLogDisk(directory), Long.MAX_VALUE));
+    Path file = directory.resolve("segment-0");
+    byte[] content = Files.readAllBytes(file);
+    for (int round = 0; round < 2; round++) {
+      Files.write(file, new byte[content.length]);
+      assertThatThrownBy(() -> segment.hasEntry(0)).hasMessageContaining("wrong checksum");
+
+      Files.write(file, content);
+      checkEntries(segment, entries);
+      assertThat(segment.hasEntry(entries.size())).isFalse();
+      segment.unloadIndex();
+    }
+    segment.releaseSegment();
+  }
+
+  @Test
   void readsIntactCopyOfDamagedFile() throws IOException {
     Random random = new Random(6);
     for (int round = 0; round < 40; round++) {
@@ -169,7 +189,7 @@ class LogSegmentTest {
 
   private static void writeWholeFile(LogSpace space, int superstep) throws IOException {
     LogSegment segment = new LogSegment(0, superstep);
-    segment.addEntry(0, NativeBuffer.allocate(FILE_BYTES - HEADER_BYTES));
+    segment.addEntry(0, NativeBuffer.allocate(FILE_BYTES - HEADER_BYTES - INDEX_BYTES_PER_ENTRY));
     segment.writeToDisk(space);
   }
 
