@@ -466,7 +466,7 @@ public final class BufferManager {
       }
     }
     if (releasesPages) {
-      NativeAllocator.releaseFreePages();
+      NativeAllocator.releaseFreePages(FreedPages.MIN_RELEASE_BYTES);
     }
     long address = cached == null ? NativeAllocator.allocateBytes(capacity) : cached.address;
     if (address == 0) {

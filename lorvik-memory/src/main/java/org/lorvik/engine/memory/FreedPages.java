@@ -6,6 +6,9 @@ package org.lorvik.engine.memory;
  * See journal/freed-memory.md.
  */
 final class FreedPages {
+  /** Below a 32nd of the smallest worker's limit, so that it only spares the tests' tiny limits. */
+  static final long MIN_RELEASE_BYTES = 256 << 10;
+
   // A release visits every free chunk, so it waits for at least this share of the limit.
   private static final int MIN_RELEASE_DIVISOR = 32;
   // A release blocks every malloc of the process, for 0.15 s per GiB without huge pages.

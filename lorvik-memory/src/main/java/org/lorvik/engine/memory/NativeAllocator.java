@@ -47,7 +47,18 @@ public final class NativeAllocator {
 
   /** Returns freed pages to the operating system, if the C library has malloc_trim. */
   public static void releaseFreePages() {
-    if (MALLOC_TRIM != null && FREED_BYTES.getAndSet(0) >= MIN_TRIM_BYTES) {
+    releaseFreePages(MIN_TRIM_BYTES);
+  }
+
+  /** Returns the size of the blocks that were freed since the last release. */
+  static long getFreedBytes() {
+    return FREED_BYTES.get();
+  }
+
+  /** Does nothing until {@code minFreedBytes} were freed. */
+  static void releaseFreePages(long minFreedBytes) {
+    if (MALLOC_TRIM != null && getFreedBytes() >= minFreedBytes) {
+      FREED_BYTES.set(0);
       try {
         MALLOC_TRIM.invokeExact(0L);
       } catch (Throwable throwable) {
@@ -139,8 +150,9 @@ public final class NativeAllocator {
     }
   }
 
-  private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
+  static MethodHandle linkFunction(
+      String name, FunctionDescriptor descriptor, Linker.Option... options) {
     Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
   }
 }

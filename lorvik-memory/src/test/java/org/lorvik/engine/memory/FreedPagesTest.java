@@ -3,6 +3,8 @@ package org.lorvik.engine.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class FreedPagesTest {
   private static final long LIMIT_BYTES = 3200;
@@ -27,6 +29,22 @@ class FreedPagesTest {
     assertThat(pages.isFull()).isTrue();
     assertThat(pages.pollRelease(0, limitBytes)).isTrue();
     assertThat(pages.isFull()).isFalse();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void smallManagerReleasesPagesAtLimit() {
+    BufferManager manager = new BufferManager();
+    manager.setLimitBytes(16 << 20);
+    NativeAllocator.releaseFreePages(0);
+    manager.allocateBuffer(4 << 20).close();
+    assertThat(NativeAllocator.getFreedBytes()).isEqualTo(4 << 20);
+    NativeAllocator.releaseFreePages();
+    assertThat(NativeAllocator.getFreedBytes()).isEqualTo(4 << 20);
+
+    try (var _ = manager.allocateBuffer(15 << 20)) {
+      assertThat(NativeAllocator.getFreedBytes()).isZero();
+    }
   }
 
   @Test
