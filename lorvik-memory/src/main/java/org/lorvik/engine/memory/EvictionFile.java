@@ -1,6 +1,5 @@
 package org.lorvik.engine.memory;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -22,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import org.lorvik.storage.BlockingCall;
 import org.lorvik.storage.BlockingCall.Operation;
 
@@ -38,21 +38,26 @@ import org.lorvik.storage.BlockingCall.Operation;
 public final class EvictionFile implements EvictionDisk {
   private static final long EXTENT_ALIGNMENT = 4096;
   private static final long MAX_CALL_BYTES = 8 << 20;
+  private static final long MAX_PUNCH_BYTES = 64 << 20;
   // Without a budget, the file leaves this share of the space to logs and other processes.
   // The reserve leaves half of that share.
   private static final int FREE_SPACE_DIVISOR = 5;
 
+  private record OpenFile(AsynchronousFileChannel channel, HolePuncher puncher) {}
+
   private final Path path;
   private final long budgetBytes;
   private final long cacheBytes;
-  // This object's monitor guards the extents, and is never held during I/O.
+  // This object's monitor guards the extents and the space, and is never held during I/O.
   private final ExtentAllocator extents = new ExtentAllocator();
+  private FileSpace space = new FileSpace();
   private final Object openLock = new Object();
+  // No extent is allocated and no file is closed while a hole is punched. It precedes the monitor,
+  // and is fair so that a write waits for one hole at most.
+  private final ReentrantLock punchLock = new ReentrantLock(/* fair= */ true);
   // By whether they use direct I/O. An interrupt of one thread would close a FileChannel for all.
-  private final Map<Boolean, AsynchronousFileChannel> channels = new ConcurrentHashMap<>();
+  private final Map<Boolean, OpenFile> files = new ConcurrentHashMap<>();
 
-  // The file never shrinks, so this is the largest end of any copy since it was opened.
-  private volatile long fileBytes;
   private volatile long capacityBytes;
 
   /**
@@ -73,6 +78,7 @@ public final class EvictionFile implements EvictionDisk {
    * Updates {@link #getCapacityBytes}, and returns what the disk allows with the reserve. Blocks.
    */
   public long measureCapacity() {
+    long fileBytes = getOccupiedBytes();
     long spaceBytes =
         fileBytes + path.toAbsolutePath().resolveSibling(".").toFile().getUsableSpace();
     long sharedBytes = spaceBytes / FREE_SPACE_DIVISOR;
@@ -81,6 +87,24 @@ public final class EvictionFile implements EvictionDisk {
             ? Math.min(budgetBytes, spaceBytes)
             : Math.max(fileBytes, spaceBytes - sharedBytes);
     return Math.max(capacityBytes, spaceBytes - sharedBytes / 2);
+  }
+
+  /**
+   * Returns the space that no copy has used since the previous call to the file system. Space that
+   * is reused sooner stays allocated. Blocks.
+   */
+  public void releaseIdleSpace() {
+    for (boolean hasPunched = true; hasPunched; ) {
+      punchLock.lock();
+      try {
+        hasPunched = punchNextHole();
+      } finally {
+        punchLock.unlock();
+      }
+    }
+    synchronized (this) {
+      space.markIdleGranules(extents);
+    }
   }
 
   @Override
@@ -93,9 +117,9 @@ public final class EvictionFile implements EvictionDisk {
     long position = allocateExtent(content.byteSize());
     try {
       long endOffset = position + content.byteSize();
-      checkLimits(endOffset, mayUseReserve);
+      checkLimits(position, endOffset, mayUseReserve);
       transferBytes(Operation.WRITE, position, content);
-      recordEndOffset(endOffset);
+      recordWrite(position, endOffset);
       return position;
     } catch (IOException exception) {
       releaseCopy(position, content.byteSize());
@@ -115,14 +139,14 @@ public final class EvictionFile implements EvictionDisk {
 
   @Override
   public synchronized void deleteIfUnused() {
-    if (!channels.isEmpty() && extents.getEndOffset() == 0) {
-      List<AsynchronousFileChannel> unusedChannels = List.copyOf(channels.values());
-      channels.clear();
-      fileBytes = 0;
+    if (!files.isEmpty() && extents.getEndOffset() == 0) {
+      List<OpenFile> unusedFiles = List.copyOf(files.values());
+      files.clear();
+      space = new FileSpace();
       Thread.ofPlatform()
           .name("eviction-close")
           .daemon()
-          .start(() -> unusedChannels.forEach(EvictionFile::closeChannel));
+          .start(() -> unusedFiles.forEach(this::closeFile));
     }
   }
 
@@ -135,35 +159,85 @@ public final class EvictionFile implements EvictionDisk {
     return Math.max(1, Math.ceilDiv(size, EXTENT_ALIGNMENT)) * EXTENT_ALIGNMENT;
   }
 
-  private static void closeChannel(AsynchronousFileChannel unusedChannel) {
+  private void closeFile(OpenFile unusedFile) {
+    punchLock.lock();
     try {
-      unusedChannel.close();
+      unusedFile.puncher.close();
+    } finally {
+      punchLock.unlock();
+    }
+    try {
+      unusedFile.channel.close();
     } catch (IOException _) {
       // The file holds no copy.
     }
   }
 
-  private void checkLimits(long endOffset, boolean mayUseReserve) throws IOException {
+  private void checkLimits(long position, long endOffset, boolean mayUseReserve)
+      throws IOException {
     if (budgetBytes > 0 && endOffset > budgetBytes && !mayUseReserve) {
       throw new BudgetExceededException("--spill-budget is " + budgetBytes + " bytes");
     }
-    if (endOffset > fileBytes) {
+    long growthBytes;
+    long requiredBytes;
+    synchronized (this) {
+      growthBytes = space.computeGrowth(position, endOffset);
+      requiredBytes = space.getOccupiedBytes() + growthBytes;
+    }
+    if (growthBytes > 0) {
       long maxBytes;
       try (var _ = BlockingCall.startCall(Operation.WRITE, "file:" + path, 0)) {
         maxBytes = measureCapacity();
       }
-      if (endOffset > (mayUseReserve ? maxBytes : capacityBytes)) {
+      if (requiredBytes > (mayUseReserve ? maxBytes : capacityBytes)) {
         throw new IOException("its disk has too little free space");
       }
     }
   }
 
-  private synchronized void recordEndOffset(long endOffset) {
-    fileBytes = Math.max(fileBytes, endOffset);
+  private synchronized long getOccupiedBytes() {
+    return space.getOccupiedBytes();
   }
 
-  private synchronized long allocateExtent(long size) {
-    return extents.allocateExtent(alignSize(size), budgetBytes > 0 ? budgetBytes : Long.MAX_VALUE);
+  private synchronized void recordWrite(long position, long endOffset) {
+    space.recordWrite(position, endOffset);
+  }
+
+  private long allocateExtent(long size) {
+    punchLock.lock();
+    try {
+      synchronized (this) {
+        long position =
+            extents.allocateExtent(alignSize(size), budgetBytes > 0 ? budgetBytes : Long.MAX_VALUE);
+        space.recordAllocation(position, position + alignSize(size));
+        return position;
+      }
+    } finally {
+      punchLock.unlock();
+    }
+  }
+
+  /** Returns false if no space is idle. Requires the punch lock. */
+  private boolean punchNextHole() {
+    FileSpace punchedSpace;
+    long offset;
+    long size;
+    synchronized (this) {
+      punchedSpace = space;
+      offset = space.findIdleOffset();
+      if (offset < 0) {
+        return false;
+      }
+      size = space.takeIdleBytes(offset, MAX_PUNCH_BYTES);
+    }
+    try (var _ = BlockingCall.startCall(Operation.WRITE, "file:" + path, 0)) {
+      if (files.values().stream().allMatch(file -> file.puncher.punchHole(offset, size))) {
+        synchronized (this) {
+          punchedSpace.recordHole(offset, size);
+        }
+      }
+    }
+    return true;
   }
 
   private void transferBytes(Operation operation, long position, MemorySegment bytes)
@@ -194,18 +268,18 @@ public final class EvictionFile implements EvictionDisk {
   /** The caller holds an extent, so {@link #deleteIfUnused} does not close the result. */
   private AsynchronousFileChannel openChannel(boolean isDirect) throws IOException {
     synchronized (openLock) {
-      AsynchronousFileChannel channel = channels.get(isDirect);
-      if (channel == null) {
+      OpenFile openFile = files.get(isDirect);
+      if (openFile == null) {
         Path file = Path.of(path + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong()));
-        channel = isDirect ? createDirectFile(file) : createFile(file);
-        channels.put(isDirect, channel);
+        openFile = isDirect ? createDirectFile(file) : createFile(file);
+        files.put(isDirect, openFile);
       }
-      return channel;
+      return openFile.channel;
     }
   }
 
   /** Falls back to the page cache on a file system without direct I/O for such extents. */
-  private static AsynchronousFileChannel createDirectFile(Path file) throws IOException {
+  private static OpenFile createDirectFile(Path file) throws IOException {
     try {
       long blockBytes =
           Files.getFileStore(file.toAbsolutePath().resolveSibling(".")).getBlockSize();
@@ -213,16 +287,24 @@ public final class EvictionFile implements EvictionDisk {
         return createFile(file, DirectIo.getOpenOption());
       }
     } catch (IOException | UnsupportedOperationException _) {
-      Files.deleteIfExists(file);
+      // createFile has deleted the file.
     }
     return createFile(file);
   }
 
-  private static AsynchronousFileChannel createFile(Path file, OpenOption... extraOptions)
-      throws IOException {
-    Set<OpenOption> options = new HashSet<>(List.of(CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE));
+  private static OpenFile createFile(Path file, OpenOption... extraOptions) throws IOException {
+    Set<OpenOption> options = new HashSet<>(List.of(READ, WRITE, DELETE_ON_CLOSE));
     options.addAll(List.of(extraOptions));
-    return AsynchronousFileChannel.open(file, options, new DirectExecutor());
+    // The channel unlinks the file at once.
+    HolePuncher puncher = new HolePuncher(Files.createFile(file));
+    try {
+      return new OpenFile(
+          AsynchronousFileChannel.open(file, options, new DirectExecutor()), puncher);
+    } catch (IOException | RuntimeException exception) {
+      puncher.close();
+      Files.deleteIfExists(file);
+      throw exception;
+    }
   }
 
   /** Runs each task on the submitting thread, so a channel's futures are complete on return. */

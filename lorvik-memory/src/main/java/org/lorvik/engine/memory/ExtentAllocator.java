@@ -7,6 +7,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Allocates ranges of a file by best fit, and merges adjacent free ones. Not thread-safe. */
 final class ExtentAllocator {
+  interface RangeConsumer {
+    void acceptRange(long start, long end);
+  }
+
   private record Extent(long offset, long size) {}
 
   private final NavigableSet<Extent> freeByOffset =
@@ -55,6 +59,14 @@ final class ExtentAllocator {
     } else {
       addExtent(new Extent(start, end - start));
     }
+  }
+
+  /** Passes the parts of the free ranges that are below {@code limitOffset}, which may be empty. */
+  void forEachFreeRange(long limitOffset, RangeConsumer consumer) {
+    for (Extent extent : freeByOffset) {
+      consumer.acceptRange(extent.offset, Math.min(extent.offset + extent.size, limitOffset));
+    }
+    consumer.acceptRange(endOffset, limitOffset);
   }
 
   private @Nullable Extent findFreeExtent(long size, long limitOffset) {

@@ -10,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,45 @@ class EvictionFileTest {
   private static final int LIMIT_BYTES = 1 << 20;
 
   @TempDir private Path directory;
+
+  @Test
+  void releasesIdleSpaceAndKeepsLiveCopies() throws IOException {
+    EvictionFile file = new EvictionFile(directory.resolve("spill"), 0, 0);
+    Random random = new Random(2);
+    byte[][] contents = new byte[12][];
+    long[] positions = new long[contents.length];
+    for (int step = 0; step < 150; step++) {
+      int index = random.nextInt(contents.length);
+      if (contents[index] == null) {
+        contents[index] = new byte[random.nextInt(3 << 20)];
+        random.nextBytes(contents[index]);
+        positions[index] = file.writeCopy(MemorySegment.ofArray(contents[index]), false);
+      } else {
+        checkAndRelease(file, positions[index], contents[index]);
+        contents[index] = null;
+      }
+      file.releaseIdleSpace();
+    }
+    byte[] content = new byte[8 << 20];
+    random.nextBytes(content);
+    long position = file.writeCopy(MemorySegment.ofArray(content), false);
+    file.releaseCopy(position, content.length);
+    byte[] middle = new byte[1 << 20];
+
+    file.releaseIdleSpace();
+    file.readCopy(position + (2 << 20), MemorySegment.ofArray(middle));
+    assertThat(middle).isEqualTo(Arrays.copyOfRange(content, 2 << 20, 3 << 20));
+    file.releaseIdleSpace();
+    file.readCopy(position + (2 << 20), MemorySegment.ofArray(middle));
+    assertThat(middle).isEqualTo(new byte[middle.length]);
+
+    for (int index = 0; index < contents.length; index++) {
+      if (contents[index] != null) {
+        checkAndRelease(file, positions[index], contents[index]);
+      }
+    }
+    file.deleteIfUnused();
+  }
 
   @Test
   void reusesAndMergesReleasedSpace() throws IOException {

@@ -145,6 +145,7 @@ public final class WorkerProcess implements AutoCloseable {
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("spill-capacity").daemon().factory());
     var _ = executor.scheduleWithFixedDelay(file::measureCapacity, 0, 1, TimeUnit.SECONDS);
+    var _ = executor.scheduleWithFixedDelay(file::releaseIdleSpace, 5, 5, TimeUnit.SECONDS);
     resources.addResource(executor::shutdownNow);
     return file;
   }
