@@ -96,7 +96,7 @@ class WorkingSetTest {
       job.addEdge(page, 0);
     }
 
-    assertSameValuesWithLimit(job, 6 << 20);
+    assertSameValuesWithLimit(job, 6 << 20, 2);
   }
 
   @Test
@@ -106,7 +106,7 @@ class WorkingSetTest {
       job.addEdge(page, (page + 1) % 32);
     }
 
-    assertSameValuesWithLimit(job, 4 << 20);
+    assertSameValuesWithLimit(job, 4 << 20, 2);
   }
 
   @ParameterizedTest
@@ -124,15 +124,17 @@ class WorkingSetTest {
       job.addSource(page, 1 + random.nextInt(9), "topic" + page % 64);
     }
 
-    assertSameValuesWithLimit(job, 2 << 20);
+    // InProcessCluster would keep the rows between two workers pinned.
+    assertSameValuesWithLimit(job, 2 << 20, 1);
   }
 
-  private static void assertSameValuesWithLimit(LocalJob input, long limitBytes)
+  private static void assertSameValuesWithLimit(LocalJob input, long limitBytes, int workerCount)
       throws IOException {
     PreparedJob job = input.prepareJob();
     LocalResult expected = job.runOnWorkers(1, false);
     BufferManager.getProcessManager().setLimitBytes(limitBytes);
 
-    assertThat(job.runOnWorkers(2, true).getTextValues()).isEqualTo(expected.getTextValues());
+    assertThat(job.runOnWorkers(workerCount, true).getTextValues())
+        .isEqualTo(expected.getTextValues());
   }
 }

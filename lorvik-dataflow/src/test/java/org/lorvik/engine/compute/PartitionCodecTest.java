@@ -181,7 +181,7 @@ class PartitionCodecTest {
       Random random = new Random(1);
       try (var _ = bufferManager.openWorkingSet()) {
         for (int index = 0; index < count; index++) {
-          saved.getOutbox(0).addMessage(KeySpace.ID, index % 7 * index, random.nextLong());
+          saved.getOutbox(0).addMessage(KeySpace.ID, index % 7L * index, random.nextLong());
         }
       }
       List<NativeBuffer> parts = new ArrayList<>();
@@ -207,7 +207,7 @@ class PartitionCodecTest {
           try (var _ = bufferManager.openWorkingSet()) {
             list.pinMessages();
             for (int position = 0; position < list.getCount(); position++, index++) {
-              assertThat(list.getKey(position)).isEqualTo(index % 7 * index);
+              assertThat(list.getKey(position)).isEqualTo(index % 7L * index);
               assertThat(list.getValue(position)).isEqualTo(random.nextLong());
             }
           }
