@@ -20,5 +20,13 @@
 - **Rejected.** Ignoring zones in an equality, which would drop a row with the same instant in another zone. Refusing all digit runs of unequal length after a year, which includes `2026-run9`.
 - **Speed.** `TimeShape` skips the parse for a value with the literal's shape, or with another date in its format.
 - **Tests.** `inputs/filter_takes_text_for_zone`, `inputs/filter_orders_more_times_as_text`, `TextOrderTest`.
-- **Limits.** Month names in other languages are ordered as text. An equality compares a zone in an unknown spelling as text.
+- **Limits.** An equality compares a zone in an unknown spelling as text.
 - **Measured.** CPU time of the reader per row for `2026/01/15 10:00:00+02`, in three alternating runs on a loaded machine: 5.1 to 6.3 µs before, 1.1 to 2.0 µs now, and 0.9 to 1.2 µs in 950fe023.
+
+## Month names in other languages
+
+- **Found by** a model that did not write the code. `2026-Dez-20` sorted before `2026-Mai-15`, and `Feb 2026` before `Jan 2026`.
+- **Fix.** `LocalizedDate` finds every interpretation of a text as a date, with the JDK's month names. A row is an error if one language gives it another result than the text order.
+- **Rejected.** Any word after a year as a month, which includes `2026-run-9`. One month per name: `listopad` is October in Croatian and November in Polish.
+- **Tests.** `inputs/times_still_taken_for_text`; `TextOrderTest` formats random dates in random locales.
+- **Cost and limits.** A process loads the names of all locales once, when it orders text that has a year or two short numbers and is no known time. Names that the JDK lacks, and years of other calendars than the Gregorian and the Buddhist, are text.

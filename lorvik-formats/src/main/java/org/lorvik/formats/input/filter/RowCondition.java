@@ -289,10 +289,20 @@ public final class RowCondition {
   private TimeCheck createTimeCheck(String literal, IntPredicate acceptsOrder, boolean isOrdered) {
     TimeText literalTime = parseTime(literal, isOrdered);
     String literalOffset = findZoneOffset(literal, isOrdered);
+    List<LocalizedDate> literalDates = isOrdered ? LocalizedDate.parseText(literal) : List.of();
+    TimeCheck localizedCheck =
+        (value, textResult) -> {
+          if (!hasStringIds
+              && !value.equals(literal)
+              && LocalizedDate.contradictsResult(value, literalDates, acceptsOrder, textResult)) {
+            throw createOrderError(value, literal);
+          }
+          return textResult;
+        };
     if (literalTime == null) {
       return (value, textResult) -> {
         checkZoneOffset(value, literal, literalOffset, isOrdered);
-        return textResult;
+        return localizedCheck.checkResult(value, textResult);
       };
     }
     boolean isIsoLiteral = isIsoTime(literal);
@@ -312,8 +322,14 @@ public final class RowCondition {
               || shape.hasOtherDate(value)
               || (isIsoLiteral && isIsoTime(value))
               || (!isOrdered && listedTexts.contains(value));
-      TimeText time = isExempt ? null : parseTime(value, isOrdered);
-      if (time == null || time.date().isEmpty() != literalTime.date().isEmpty()) {
+      if (isExempt) {
+        return textResult;
+      }
+      TimeText time = parseTime(value, isOrdered);
+      if (time == null) {
+        return localizedCheck.checkResult(value, textResult);
+      }
+      if (time.date().isEmpty() != literalTime.date().isEmpty()) {
         return textResult;
       }
       int order = time.compareTime(literalTime);
@@ -329,12 +345,16 @@ public final class RowCondition {
               && !literalTime.clock().isEmpty()
               && !getUnknownWords(time).equals(getUnknownWords(literalTime));
       if (mayDifferInMeridiem || (acceptsOrder.test(order) != textResult && !differsInText)) {
-        throw InvalidValueException.createAmbiguityError(
-            "the filter compares '%s' in column '%s' with the time '%s', but their text order is not their time order; write both as YYYY-MM-DDThh:mm:ss"
-                .formatted(FieldValues.truncateValue(value), columnName, literal));
+        throw createOrderError(value, literal);
       }
       return textResult;
     };
+  }
+
+  private InvalidValueException createOrderError(String value, String literal) {
+    return InvalidValueException.createAmbiguityError(
+        "the filter compares '%s' in column '%s' with the time '%s', but their text order is not their time order; write both as YYYY-MM-DDThh:mm:ss"
+            .formatted(FieldValues.truncateValue(value), columnName, literal));
   }
 
   private static @Nullable TimeText parseTime(String text, boolean isOrdered) {

@@ -1,5 +1,8 @@
 package org.lorvik.formats.input.filter;
 
+import java.util.Comparator;
+import java.time.format.FormatStyle;
+import java.time.LocalDateTime;
 import static dev.hardwood.metadata.PhysicalType.DOUBLE;
 import static dev.hardwood.metadata.PhysicalType.INT64;
 import static dev.hardwood.metadata.RepetitionType.REQUIRED;
@@ -41,6 +44,20 @@ class TextOrderTest {
           "'T'HHmmss",
           "_HH-mm-ss",
           " HH.mm.ss.SSS");
+
+  /** The empty pattern stands for the locale's long format. */
+  private static final List<String> NAMED_DATES =
+      List.of(
+          "",
+          "uuuu-MMM-dd",
+          "uuuu MMMM d H:mm",
+          "d. MMMM uuuu",
+          "dd-MMM-uu",
+          "MMM d, uuuu",
+          "LLLL uuuu");
+
+  private static final List<Locale> LOCALES =
+      Locale.availableLocales().sorted(Comparator.comparing(Locale::toString)).toList();
   private static final List<String> ZONES = List.of("", "X", "xx", "XXX", " xxx", " O");
 
   private static RowCondition parseCondition(String filter) {
@@ -75,6 +92,32 @@ class TextOrderTest {
         .as("%s for %s", filter, text)
         .isEqualTo(
             operator.contains(value.isEqual(literal) ? "=" : value.isBefore(literal) ? "<" : ">"));
+  }
+
+  @Property(seed = "3", tries = 3000)
+  void ordersDatesOfAnyLanguageCorrectlyOrRefuses(@ForAll Random random) {
+    Locale locale = LOCALES.get(random.nextInt(LOCALES.size()));
+    String pattern = choose(NAMED_DATES, random);
+    DateTimeFormatter format =
+        pattern.isEmpty()
+            ? DateTimeFormatter.ofLocalizedDate(FormatStyle.LONG).withLocale(locale)
+            : DateTimeFormatter.ofPattern(pattern, locale);
+    LocalDateTime literal = drawDate(random);
+    LocalDateTime value = drawDate(random);
+    String filter = "c>='%s'".formatted(literal.format(format).replace("'", "''"));
+    String text = value.format(format);
+    try {
+      assertThat(parseCondition(filter).acceptsValue(text))
+          .as("%s for %s in %s", filter, text, locale)
+          .isEqualTo(!value.isBefore(literal) || text.equals(literal.format(format)));
+    } catch (InvalidValueException exception) {
+      assertThat(exception.isSkippable).isFalse();
+    }
+  }
+
+  private static LocalDateTime drawDate(Random random) {
+    return LocalDateTime.of(
+        2025 + random.nextInt(2), 1 + random.nextInt(12), 1 + random.nextInt(28), 9, 30);
   }
 
   private static OffsetDateTime drawTime(Random random, boolean hasZone) {
@@ -119,6 +162,9 @@ class TextOrderTest {
           c='2026.1.5'                   | 2026.1.5.0                | false
           c>='2026/10'                   | 2026/11/05                | true
           c>='2026-Jan-15'               | 2026-Jan-20               | true
+          c>='2026-Mai-15'               | 2026-Okt-20               | true
+          c>='15 de mayo de 2026'        | 20 de mayo de 2026        | true
+          c>='Budget March 2026'         | Report January 2026       | true
           c>='10 AM'                     | 11 AM                     | true
           c>='2026-run10'                | 2026-run9                 | true
           c>='2026-MARKET-10'            | 2026-APRON-9              | false
@@ -148,6 +194,11 @@ class TextOrderTest {
           c>='2026/10'                   | 2026/9
           c>='2026-W10'                  | 2026-W9
           c>='2026-Jan-15'               | 2026-Feb-20
+          c>='2026-Mai-15'               | 2026-Dez-20
+          c>='2026/05/15'                | 2026/Mär/01
+          c>='2026-Mai-15 10:00'         | 2026-Mai-15 9:00
+          c>='lundi 5 janvier 2026'      | jeudi 8 janvier 2026
+          c>='Jan 2026'                  | Feb 2026
           c>='2026 January'              | 2026 February
           c>='2026年1月15日'              | 2026年1月5日
           c>='2026年1月5日 10時30分'       | 2026年1月5日 9時5分

@@ -1,0 +1,130 @@
+package org.lorvik.formats.input.filter;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One interpretation of a date such as 2026-Dez-20 or "15 de mayo de 2026". A month name may denote
+ * different months in different languages.
+ *
+ * @param languages the indexes of {@link MonthNames}, or null for any language
+ */
+record LocalizedDate(TimeText time, @Nullable BitSet languages) {
+  private static final int MAX_TEXT_LENGTH = 100;
+  private static final String YEAR = "(?<year>(?:19|20|25)\\d\\d) ";
+  private static final String ANY_YEAR = "(?<year>(?:19|20|25)?\\d\\d) ";
+  private static final String DAY = "(?<day>[0-3]?\\d) ";
+  private static final String WORDS = "(?:[^\\d #]++ ){0,2}?";
+  private static final String WEEKDAY = "(?:[^\\d #]++ ){0,4}?";
+
+  /** Each matches the tokens, with a space after each and # in place of the month name. */
+  private static final List<Pattern> LAYOUTS =
+      List.of(
+          Pattern.compile(YEAR + WORDS + "# (?:" + WORDS + DAY + "|" + WORDS + "\\z)"),
+          Pattern.compile(WEEKDAY + YEAR + WORDS + "# " + WORDS + DAY),
+          Pattern.compile(WEEKDAY + YEAR + WORDS + DAY + "# "),
+          Pattern.compile(WEEKDAY + DAY + WORDS + "# " + WORDS + ANY_YEAR),
+          Pattern.compile(WEEKDAY + "# " + DAY + WORDS + YEAR),
+          Pattern.compile("# " + WORDS + YEAR + "(?:" + DAY + ")??" + WORDS + "\\z"));
+
+  /** Saves most text the loading of the month names. */
+  private static final Pattern YEAR_OR_TWO_NUMBERS =
+      Pattern.compile("(?:^| )(?:(?:19|20|25)\\d\\d(?: |$)|\\d\\d? \\D.* \\d\\d(?: |$))");
+
+  /** Returns every interpretation of {@code text} as a date. */
+  static List<LocalizedDate> parseText(String text) {
+    TimeText time = InformalTimes.parseText(text);
+    if (time != null || text.length() > MAX_TEXT_LENGTH) {
+      return time == null || time.date().isEmpty()
+          ? List.of()
+          : List.of(new LocalizedDate(time, null));
+    }
+    List<MatchResult> matches = MonthNames.TOKEN.matcher(text).results().toList();
+    List<String> tokens = matches.stream().map(MonthNames::normalizeToken).toList();
+    List<LocalizedDate> dates = new ArrayList<>();
+    if (YEAR_OR_TWO_NUMBERS.matcher(String.join(" ", tokens)).find()) {
+      for (int start = 0; start < tokens.size(); start++) {
+        int maxEnd = Math.min(tokens.size(), start + MonthNames.MAX_TOKEN_COUNT);
+        for (int end = start + 1; end <= maxEnd; end++) {
+          addDates(text, matches, tokens, start, end, dates);
+        }
+      }
+    }
+    return dates;
+  }
+
+  /** Returns whether {@code value} and a literal, in one language, contradict the text order. */
+  static boolean contradictsResult(
+      String value, List<LocalizedDate> literals, IntPredicate acceptsOrder, boolean textResult) {
+    return !literals.isEmpty()
+        && parseText(value).stream()
+            .anyMatch(
+                date ->
+                    literals.stream()
+                        .filter(date::sharesLanguage)
+                        .anyMatch(
+                            literal ->
+                                date.differsFrom(literal)
+                                    && acceptsOrder.test(date.time.compareTime(literal.time))
+                                        != textResult));
+  }
+
+  private boolean sharesLanguage(LocalizedDate other) {
+    return languages == null || other.languages == null || languages.intersects(other.languages);
+  }
+
+  /** Other text after equal times, as in the name of a batch, decides the order. */
+  private boolean differsFrom(LocalizedDate other) {
+    return time.compareTime(other.time) != 0 || time.suffix().equals(other.time.suffix());
+  }
+
+  /** Adds the dates whose month name consists of the tokens from {@code start} to {@code end}. */
+  private static void addDates(
+      String text,
+      List<MatchResult> matches,
+      List<String> tokens,
+      int start,
+      int end,
+      List<LocalizedDate> dates) {
+    var languagesByMonth = MonthNames.findMonths(tokens.subList(start, end));
+    if (languagesByMonth.isEmpty()) {
+      return;
+    }
+    List<String> fields = new ArrayList<>(tokens);
+    fields.subList(start, end).clear();
+    fields.add(start, "#");
+    for (Pattern layout : LAYOUTS) {
+      Matcher date = layout.matcher(String.join(" ", fields) + " ");
+      if (date.lookingAt()) {
+        int lastIndex = date.group().split(" ", -1).length - 2 + (end - start - 1);
+        String suffix = text.substring(matches.get(lastIndex).end());
+        languagesByMonth.forEach(
+            (month, languages) ->
+                dates.add(new LocalizedDate(createTime(date, month, suffix), languages)));
+      }
+    }
+  }
+
+  private static TimeText createTime(Matcher date, int month, String suffix) {
+    int year = Integer.parseInt(date.group("year"));
+    String isoDate =
+        String.format(
+            Locale.ROOT,
+            "%04d-%02d-%02d",
+            // POSIX assigns the years 69 to 99 to the 20th century.
+            year >= 100 ? year : year + (year >= 69 ? 1900 : 2000),
+            month,
+            Integer.parseInt("0" + TimeText.getGroup(date, "day")));
+    return Objects.requireNonNullElseGet(
+        InformalTimes.parseText(isoDate + suffix),
+        () -> new TimeText(isoDate.replace("-", ""), "", "", suffix));
+  }
+}
