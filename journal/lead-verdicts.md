@@ -76,3 +76,7 @@ Model testers listed the first table's at `594b93c` as possible losses or wrong 
 | A queued job of an earlier release gets the new partition count and input rules | [It now fails](bugs/upgrade-changes-queued-jobs.md) where they may differ |
 | `ResponseValidator` fails every S3 read behind a proxy that omits `Content-Length` | True, and no regression: with chunked responses to `GetObject`, `950fe023` pauses the job too, with a `NullPointerException`. No wrong answer. Not fixed |
 | Resolving the automounter's keys triggers every mount at the start | True by reading, and [fixed](bugs/hung-mount-blocks-start.md). No automounter ran |
+
+| Lead about inputs | Verdict |
+|---|---|
+| `**` matches one level | [Reproduced and fixed](bugs/recursive-glob-matches-one-level.md) |

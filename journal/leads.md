@@ -9,7 +9,6 @@ Models found these by reading the code, or saw them once. The README's known iss
   the publication, the job paused. The test now reports such a completion as a violation if the server is still stopped.
 - `S3Download` ignores a response's `Content-Range`, so it would accept another range than the requested one.
 - A repeated `--param` keeps its last value without a warning.
-- `**` in a glob matches only one directory level.
 - Reversed host names still merge under `--by domain` if they are a minority of the ids, or are in URLs.
 - The label `NA` merges vertices among labels that are dates, and in a file that has the name and form of a job's output.
 - A zeroed last member of a gzip file looks like padding. `skip_lines` drops rows of a divided file whose ids and title are all words.

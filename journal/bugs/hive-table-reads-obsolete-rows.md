@@ -11,4 +11,10 @@
 
 - **Found by** a model that did not write the code, as a lead. `base_12345678` and `delta_12345678_12345680` passed as dates.
 - **Fix.** A number of eight digits that is no date, or of nine, is a write id. `UnfinishedWritesTest` has the names; Hive was not run.
-- **Limit.** `base_20260101` is read, unless the table also has a directory such as `delta_20260102_20260102_0000`.
+
+## Write ids that are dates
+
+- **Symptom.** `base_20260101` and `base_20260102` were both read.
+- **Fix.** Such a directory is Hive's if it has a file such as `000000_0`, `bucket_00000` or `_orc_acid_version`.
+- **Tests.** `inputs/times_still_taken_for_text`, `UnfinishedWritesTest`. Its readable dated directories had a file `000000_0`, and now have `0.txt`.
+- **Cost.** Dated exports that Hive wrote under such names must be named without a wildcard.

@@ -6,8 +6,7 @@ import com.google.gson.Gson;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonParseException;
 import java.io.IOException;
-import java.net.URI;
-import java.net.URISyntaxException;
+import java.net.URLDecoder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -122,22 +121,23 @@ final class DeltaLog implements TableLog {
         }
       }
       filesByLocation.putAll(addedFiles);
-    } catch (JsonParseException | URISyntaxException exception) {
+    } catch (JsonParseException | IllegalArgumentException exception) {
       throw new InvalidInputException(
           location + ": the Delta Lake commit is corrupt (" + exception.getMessage() + ")",
           exception);
     }
   }
 
-  private String resolvePath(FileAction file) throws URISyntaxException {
+  /** The protocol requires a URI, but delta-rs does not escape the name of a partition column. */
+  private String resolvePath(FileAction file) {
     if (file.path() == null) {
       throw new JsonParseException("a file action has no path");
     }
-    URI path = new URI(file.path());
-    if (path.isAbsolute() || path.getPath().matches("/.*|(.*/)?(\\.|_(?![^/]*=[^/]*/)).*")) {
+    String path = URLDecoder.decode(file.path().replace("+", "%2B"), UTF_8);
+    if (path.matches("([a-zA-Z][a-zA-Z0-9+.-]*:)?/.*|(.*/)?(\\.|_(?![^/]*=[^/]*/)).*")) {
       throw createError("with the absolute or hidden path " + path);
     }
-    return table + "/" + path.getPath();
+    return table + "/" + path;
   }
 
   private void checkProtocol(Protocol protocol) {

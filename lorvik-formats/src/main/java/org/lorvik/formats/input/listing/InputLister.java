@@ -60,6 +60,9 @@ public final class InputLister {
     TableFormats tables = new TableFormats(storage);
     InputLister lister = new InputLister(storage, tables);
     Optional<FileStatus> root = storage.getStatus(location);
+    if (root.isEmpty() && !options.usesVersion6Rules()) {
+      checkNotRecursiveGlob(location);
+    }
     lister.addInput(location, root);
     boolean mayBeTable = root.isEmpty() || root.get().isDirectory();
     if (mayBeTable && isFirstListing && tables.readLogs(lister.files)) {
@@ -106,6 +109,17 @@ public final class InputLister {
     return hasOnlySuccessFile(storage, location);
   }
 
+  /** Other tools match any depth with **. As the last component, it selects whole trees here too. */
+  private static void checkNotRecursiveGlob(String location) {
+    if (location.replaceFirst("/\\*\\*$", "").contains("**")
+        && !InputNames.listGlobComponents(location).isEmpty()) {
+      throw new InvalidInputException(
+          location
+              + ": ** is not supported in a glob; give the directory to read its whole tree, or"
+              + " one * for each directory level");
+    }
+  }
+
   /** A partitioned write of no rows leaves only its marker. One with content may list files. */
   private static boolean hasOnlySuccessFile(Storage storage, String directory) throws IOException {
     return storage.listDirectory(directory).stream()
@@ -126,6 +140,7 @@ public final class InputLister {
             currentFiles.stream().map(ListedFile::status).toList(),
             writes.listStagedFiles(),
             isFirstListing);
+    tables.checkMissingFiles(partitions);
     List<ListedFile> acceptedFiles = new ArrayList<>();
     List<ListedFile> rejectedFiles = new ArrayList<>();
     for (ListedFile file : currentFiles) {
@@ -220,7 +235,7 @@ public final class InputLister {
         directories.listDirectory(
             directory, matcher.or(InputNames::mayBeHidden).or(WriterMark::mayBeMark));
     Set<String> names = children.stream().map(FileStatus::getName).collect(Collectors.toSet());
-    tables.recordListing(directory, target, names);
+    tables.recordListing(directory, target, names, globs);
     writes.addDirectory(children, globs);
     for (FileStatus entry : children) {
       if (InputNames.isHidden(entry)
@@ -232,7 +247,7 @@ public final class InputLister {
       if (child.isDirectory()) {
         checkReadable(child);
         if (globs.isEmpty() || WILDCARD.matcher(globs.getFirst()).find()) {
-          TableFormats.checkNotHiveTransaction(child);
+          TableFormats.checkNotHiveTransaction(child, directories);
         }
         addChildren(child.location(), globs.stream().skip(1).toList());
       } else if (globs.size() <= 1) {

@@ -1,5 +1,6 @@
 package org.lorvik.formats.input.listing;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.Gson;
@@ -56,9 +57,16 @@ final class SparkSinkLog implements TableLog {
       applyBatch(storage, batch, sizesByPath);
     }
     SparkSinkLog log = new SparkSinkLog(table);
+    List<String> missingPaths = new ArrayList<>();
     // The newest file is the least likely to have expired.
     for (Map.Entry<String, Long> file : sizesByPath.reversed().entrySet()) {
-      log.sizesByLocation.put(log.resolvePath(storage, file.getKey()), file.getValue());
+      log.resolvePath(storage, file.getKey())
+          .ifPresentOrElse(
+              location -> log.sizesByLocation.put(location, file.getValue()),
+              () -> missingPaths.add(file.getKey()));
+    }
+    for (String path : missingPaths) {
+      log.sizesByLocation.putIfAbsent(log.resolveMissingPath(path), sizesByPath.get(path));
     }
     return log;
   }
@@ -131,10 +139,10 @@ final class SparkSinkLog implements TableLog {
   }
 
   /** Only partition directories lie between a root and a file, but a root may be named like one. */
-  private String resolvePath(Storage storage, String path) throws IOException {
+  private Optional<String> resolvePath(Storage storage, String path) throws IOException {
     for (String root : originalRoots) {
       if (path.startsWith(root) && RELATIVE_PATH.matcher(path.substring(root.length())).matches()) {
-        return table + "/" + path.substring(root.length());
+        return Optional.of(table + "/" + path.substring(root.length()));
       }
     }
     for (int index = path.indexOf('/'); index >= 0; index = path.indexOf('/', index + 1)) {
@@ -142,10 +150,24 @@ final class SparkSinkLog implements TableLog {
       if (RELATIVE_PATH.matcher(path.substring(index + 1)).matches()
           && storage.getStatus(location).isPresent()) {
         originalRoots.add(path.substring(0, index + 1));
-        return location;
+        return Optional.of(location);
       }
     }
-    throw createError(table, "the committed file " + path + " is missing");
+    return Optional.empty();
+  }
+
+  /** A missing file shows no root, but all files of a sink have the same partition keys. */
+  private String resolveMissingPath(String path) {
+    List<String> names = List.of(path.split("/", -1));
+    int depth =
+        sizesByLocation.keySet().stream()
+            .mapToInt(location -> location.substring(table.length() + 1).split("/", -1).length)
+            .findAny()
+            .orElse(names.size());
+    if (depth >= names.size()) {
+      throw createError(table, "the committed file " + path + " is missing");
+    }
+    return table + "/" + String.join("/", names.subList(names.size() - depth, names.size()));
   }
 
   private static InvalidInputException createError(String location, String cause) {

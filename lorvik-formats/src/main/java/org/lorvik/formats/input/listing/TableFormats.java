@@ -1,5 +1,6 @@
 package org.lorvik.formats.input.listing;
 
+import java.util.HashSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,11 +43,19 @@ final class TableFormats {
               + "|(base|(delete_)?delta_\\d{7,})_\\d{7,}(_\\d{4})?_v\\d{7,}"
               + "|(delete_)?delta_(?<id>\\d{7,})_\\k<id>_\\d{4}");
 
+  /** Such a name with a date or a Unix time is Hive's if the directory has Hive's files. */
+  private static final Pattern HIVE_OR_DATED_NAME =
+      Pattern.compile("(base|delta_\\d{7,})_\\d{7,}(_\\d{4})?");
+
+  private static final Pattern HIVE_FILE_NAME =
+      Pattern.compile("(\\d{6}_\\d+|bucket_\\d{5})([_.].*)?|_orc_acid_version|_metadata_acid");
+
   /** A directory with a Delta Lake log, or else with a {@link SparkSinkLog}. */
   record Table(String location, boolean isDeltaLake) {}
 
   private final Storage storage;
   private final Map<String, Set<String>> namesByDirectory = new HashMap<>();
+  private final Map<String, Set<List<String>>> globsByDirectory = new HashMap<>();
   private final Map<String, String> targetsByDirectory = new HashMap<>();
   private final Map<String, Optional<Table>> deltaTablesByDirectory = new HashMap<>();
   private final Map<String, Optional<Table>> sinksByDirectory = new HashMap<>();
@@ -56,8 +65,14 @@ final class TableFormats {
     this.storage = storage;
   }
 
-  /** Records a complete listing, so that this directory costs no further storage request. */
-  void recordListing(String directory, String target, Set<String> childNames) {
+  /**
+   * Records a complete listing, so that this directory costs no further storage request. {@code
+   * globs} select the input's files below it.
+   */
+  void recordListing(String directory, String target, Set<String> childNames, List<String> globs) {
+    for (String alias : List.of(directory, target)) {
+      globsByDirectory.computeIfAbsent(alias, _ -> new HashSet<>()).add(globs);
+    }
     targetsByDirectory.put(directory, target);
     namesByDirectory.put(target, childNames);
     namesByDirectory.put(directory, childNames);
@@ -95,10 +110,23 @@ final class TableFormats {
             file.withTableEntry(path, log.getColumnNames(), log.getInstantColumnNames()));
       }
     }
-    logsByTable.forEach(
-        (table, log) ->
-            log.getCurrentFiles().forEach(location -> checkNotMissing(table, location)));
     return currentFiles;
+  }
+
+  /** Refuses a committed file that is missing, unless a glob or the filter excludes it. */
+  void checkMissingFiles(RejectedPartitions partitions)
+      throws IOException {
+    for (Map.Entry<Table, TableLog> entry : logsByTable.entrySet()) {
+      Table table = entry.getKey();
+      for (String location : entry.getValue().getCurrentFiles()) {
+        if (isMissing(table, location)
+            && !partitions.isRejected(location.substring(table.location.length()))) {
+          throw new InvalidInputException(
+              "%s: the %s log lists this file, but it is missing or was added during the import"
+                  .formatted(location, table.isDeltaLake ? "Delta Lake" : "Spark streaming"));
+        }
+      }
+    }
   }
 
   private TableLog readLog(Table table) throws IOException {
@@ -116,8 +144,11 @@ final class TableFormats {
   }
 
   /** Refuses a part of a Hive transactional table, since only the metastore knows its state. */
-  static void checkNotHiveTransaction(FileStatus directory) {
-    if (HIVE_TRANSACTION_NAME.matcher(directory.getName()).matches()) {
+  static void checkNotHiveTransaction(FileStatus directory, DirectoryCache directories) throws IOException {
+    if (HIVE_TRANSACTION_NAME.matcher(directory.getName()).matches()
+        || (HIVE_OR_DATED_NAME.matcher(directory.getName()).matches()
+            && directories.listDirectory(directory.location()).stream()
+                .anyMatch(file -> HIVE_FILE_NAME.matcher(file.getName()).matches()))) {
       throw new InvalidInputException(
           "%s: the directory belongs to a Hive transactional table, which also keeps overwritten, compacted and aborted rows; export the current rows to another directory, or name the current directories without a wildcard, as in TABLE/{base_0000002,delta_0000003_0000003_0000}"
               .formatted(directory.location()));
@@ -184,15 +215,20 @@ final class TableFormats {
     return findDeltaTable(getParent(directory));
   }
 
-  private void checkNotMissing(Table table, String location) {
+  /** Returns whether a listing that would select the file {@code location} lacks it. */
+  private boolean isMissing(Table table, String location) {
     for (String path = location; path.length() > table.location.length(); path = getParent(path)) {
-      Set<String> names = namesByDirectory.get(getParent(path));
-      if (names != null && !names.contains(path.substring(path.lastIndexOf('/') + 1))) {
-        throw new InvalidInputException(
-            "%s: the %s log lists this file, but it is missing or was added during the import"
-                .formatted(location, table.isDeltaLake ? "Delta Lake" : "Spark streaming"));
+      String parent = getParent(path);
+      String relativePath = location.substring(parent.length() + 1);
+      Set<String> names = namesByDirectory.get(parent);
+      if (names != null
+          && !names.contains(path.substring(parent.length() + 1))
+          && globsByDirectory.getOrDefault(parent, Set.of()).stream()
+              .anyMatch(globs -> InputLister.matchesGlobs(parent, globs, relativePath))) {
+        return true;
       }
     }
+    return false;
   }
 
   private boolean hasIcebergMetadata(String directory) throws IOException {

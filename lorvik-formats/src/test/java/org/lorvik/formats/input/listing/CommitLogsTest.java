@@ -58,6 +58,22 @@ class CommitLogsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"file:/t/day=6/a, file:/t/day=7/b", "file:/t/day=7/b, file:/run=1/day=6/a"})
+  void needsOnlyTheSinkFilesThatTheInputSelects(String firstPath, String secondPath)
+      throws IOException {
+    writeText("day=7/b", "1 2\n");
+    writeText(
+        "_spark_metadata/0", "v1" + formatEntry(firstPath, "add") + formatEntry(secondPath, "add"));
+
+    assertThat(RecordedGraph.readInput(storage, TABLE, "filter=day=7", 99).edges)
+        .containsExactly("1>2");
+    assertThat(readEdges("/day=[7-9]")).containsExactly("1>2");
+    assertThatThrownBy(() -> readEdges("/day=*")).hasMessageContainingAll("day=6/a", "missing");
+    assertThatThrownBy(() -> RecordedGraph.readInput(storage, TABLE, "filter=day>=6", 99))
+        .hasMessageContainingAll("day=6/a", "missing");
+  }
+
   @Test
   void omitsFileThatSinkLogDeletes() throws IOException {
     writeText("a", "1 2\n");

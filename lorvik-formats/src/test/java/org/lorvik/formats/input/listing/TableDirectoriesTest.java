@@ -70,6 +70,25 @@ class TableDirectoriesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"crawl day=1/a, crawl day=1/a", "a|b#?=1+2/a, a|b#?=1+2/a", "é=a%2520b/a, é=a%20b/a"})
+  void readsDeltaPathWithUnescapedCharacters(String loggedPath, String path) throws IOException {
+    writeText(path, "1 2\n");
+    writeCommit(0, "{'add':{'path':'" + loggedPath + "'}}");
+    assertThat(readEdges("", "")).containsExactly("1>2");
+  }
+
+  @Test
+  void refusesRecursiveGlobThatWouldMatchOneLevel() throws IOException {
+    writeText("a/1.txt", "1 2\n");
+    writeText("a/b/2.txt", "2 3\n");
+    for (String glob : List.of("/**/*.txt", "/a/**.txt", "/**/b/**")) {
+      assertThatThrownBy(() -> readEdges(glob, "")).hasMessageContaining("** is not supported");
+    }
+    assertThat(readEdges("/**", "")).containsExactly("1>2", "2>3");
+    assertThat(readEdges("/**/*.txt", "uses_version6_rules=true")).containsExactly("1>2");
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "day=1/b, '', '', true",
     "day=2/b, '', '', true",

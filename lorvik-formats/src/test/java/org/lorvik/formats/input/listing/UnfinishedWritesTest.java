@@ -147,7 +147,7 @@ class UnfinishedWritesTest {
     "delta_20260101_20260131, false"
   })
   void refusesHiveTransactionUnlessNamed(String name, boolean isTransaction) throws IOException {
-    writeText("in/day=1/" + name + "/000000_0", "1 2\n", 1);
+    writeText("in/day=1/" + name + "/0.txt", "1 2\n", 1);
     for (String input : List.of("in", "in/day=1", "in/*/*/0*")) {
       if (isTransaction) {
         assertThatThrownBy(() -> readEdges(input, "")).hasMessageContaining("Hive transactional");
@@ -158,6 +158,18 @@ class UnfinishedWritesTest {
     for (String input : List.of("in/day=1/" + name, "in/*/{" + name + ",other}")) {
       assertThat(readEdges(input, "")).containsExactly("1>2");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "base_20260101, 000000_0",
+    "base_1767225600, 000001_0_copy_1.gz",
+    "delta_20260101_20260131, bucket_00000",
+    "delta_20260101_20260131, _orc_acid_version"
+  })
+  void refusesDatedDirectoryWithHiveFile(String directory, String name) throws IOException {
+    writeText("in/" + directory + "/" + name, "1 2\n", 1);
+    assertThatThrownBy(() -> readEdges("in", "")).hasMessageContaining("Hive transactional");
   }
 
   @Test
