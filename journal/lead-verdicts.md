@@ -80,3 +80,4 @@ Model testers listed the first table's at `594b93c` as possible losses or wrong 
 | Lead about inputs | Verdict |
 |---|---|
 | `**` matches one level | [Reproduced and fixed](bugs/recursive-glob-matches-one-level.md) |
+| A repeated `--param` | [Reproduced and fixed](bugs/repeated-param.md) |

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -133,7 +132,7 @@ final class ProgramOptions {
       names = "--param",
       paramLabel = "KEY=VALUE",
       description = "A parameter of the program. Repeatable.")
-  private Map<String, String> namedParameters = new LinkedHashMap<>();
+  private List<String> parameterArguments = new ArrayList<>();
 
   @Option(
       names = "--seed",
@@ -201,10 +200,14 @@ final class ProgramOptions {
     if (hasPredecessors) {
       parameters.put("predecessors", "true");
     }
-    namedParameters.forEach(
+    parseNamedParameters().forEach(
         (key, value) ->
             checkUsage(parameters.put(key, value) == null, "--param " + key + " repeats --" + key));
     return parameters;
+  }
+
+  private Map<String, String> parseNamedParameters() {
+    return InputOptions.parseOptions("--param", parameterArguments);
   }
 
   private String resolveAlgorithm(String name, Map<String, String> parameters) {
@@ -221,7 +224,7 @@ final class ProgramOptions {
             key ->
                 checkUsage(
                     names.contains(key),
-                    (namedParameters.containsKey(key) ? "--param " : "--")
+                    (parseNamedParameters().containsKey(key) ? "--param " : "--")
                         + key
                         + " does not apply to "
                         + name));

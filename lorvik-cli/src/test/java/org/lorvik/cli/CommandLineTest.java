@@ -44,6 +44,7 @@ final class CommandLineTest {
           run bfs IO --source 1 --iterations 0           | --iterations must be positive
           run pagerank IO --param a=b                    | --param a does not apply to pagerank
           run pagerank IO --damping 0 --param damping=1  | repeats --damping
+          run bfs IO --param source=1 --param source=2   | --param sets source to both
           run wcc IO --output-format xml                 | --output-format
           run wcc IO --top 1001                          | --top must be at most 1000
           run --jar a.jar IO                             | both --jar and --class
