@@ -81,3 +81,4 @@ Model testers listed the first table's at `594b93c` as possible losses or wrong 
 |---|---|
 | `**` matches one level | [Reproduced and fixed](bugs/recursive-glob-matches-one-level.md) |
 | A repeated `--param` | [Reproduced and fixed](bugs/repeated-param.md) |
+| Reversed host names in URLs, or as a minority | [Reproduced and fixed](bugs/reversed-host-names-merge.md), down to about 2% of the ids |

@@ -86,11 +86,11 @@ final class HostNames {
 
   /**
    * Returns 1 if {@code id} suggests the reversed notation of {@code com.example.www}, -1 if it
-   * contradicts it, and otherwise 0.
+   * contradicts it, and otherwise 0. The same holds for the host of a URL.
    */
   static int rateReversal(String id) {
     String host = findHost(id, /* usesVersion6Rules= */ false);
-    if (host == null || URL.matcher(id).lookingAt()) {
+    if (host == null) {
       return -1;
     }
     if (HostSpellings.endsWithNumber(host)) {
@@ -104,6 +104,18 @@ final class HostNames {
     return firstRank == 0 || firstRank < lastRank
         ? -1
         : firstRank > lastRank && labels.length > 2 ? 1 : 0;
+  }
+
+  /** Returns whether {@code id} starts with a label such as com, and has no top-level domain. */
+  static boolean isOnlyValidReversed(String id) {
+    String host = findHost(id, /* usesVersion6Rules= */ false);
+    if (host == null || rateReversal(id) <= 0) {
+      return false;
+    }
+    String last = host.substring(host.lastIndexOf('.') + 1);
+    return ORIGINAL_TOP_LEVEL_DOMAINS.contains(host.substring(0, host.indexOf('.')))
+        && !PRIVATE_TOP_LEVEL_DOMAINS.contains(last)
+        && rankTopLevelDomain(last) == 0;
   }
 
   private static int rankTopLevelDomain(String label) {

@@ -86,18 +86,22 @@ public final class LabelStage implements DerivationStage {
     long vertexCount = planner.getGraph().getVertexCount();
     int sampleCount = (int) Math.min(MAX_SAMPLED_ID_COUNT, vertexCount);
     int voteSum = 0;
+    int reversedCount = 0;
     String example = "";
     try (SortedIds ids = new SortedIds(planner.getGraph())) {
       for (int index = 0; index < sampleCount; index++) {
         long rank = vertexCount * index / sampleCount;
-        int vote = HostNames.rateReversal(new String(ids.getKey(rank), UTF_8));
+        String id = new String(ids.getKey(rank), UTF_8);
+        int vote = HostNames.rateReversal(id);
+        reversedCount += HostNames.isOnlyValidReversed(id) ? 1 : 0;
         voteSum += vote;
         example = vote > 0 && example.isEmpty() ? ids.formatId(rank) : example;
       }
     }
-    if (voteSum > 0) {
+    // A crawl has a few malformed hosts, but a sample hardly ever has two of this kind.
+    if (voteSum > 0 || reversedCount > 1) {
       throw new JobFailedException(
-          "the host names in the graph %s seem to start with their top-level domain, as '%s' does, but --by domain requires the order of www.example.com; import them in that order, or use --mapping"
+          "host names in the graph %s seem to start with their top-level domain, as '%s' does, but --by domain requires the order of www.example.com; import them in that order, or use --mapping"
               .formatted(planner.step.getInput().getLocation(), example));
     }
   }

@@ -85,7 +85,8 @@ class HostNamesTest {
     "de.example.info, 0",
     "www.example.com, -1",
     "de.example.com, -1",
-    "//com.example.www, -1"
+    "//com.example.www, 1",
+    "https://www.example.com/com.example.www, -1"
   })
   void ratesReversedNotation(String id, int expectedVote) {
     assertThat(HostNames.rateReversal(id)).isEqualTo(expectedVote);
