@@ -82,3 +82,5 @@ Model testers listed the first table's at `594b93c` as possible losses or wrong 
 | `**` matches one level | [Reproduced and fixed](bugs/recursive-glob-matches-one-level.md) |
 | A repeated `--param` | [Reproduced and fixed](bugs/repeated-param.md) |
 | Reversed host names in URLs, or as a minority | [Reproduced and fixed](bugs/reversed-host-names-merge.md), down to about 2% of the ids |
+| The label `NA` among dates | [Reproduced and fixed](bugs/null-labels-merge-into-one-vertex.md) |
+| The label `NA` in a file like a job's output | [The same bytes are a valid output](bugs/null-labels-merge-into-one-vertex.md) |

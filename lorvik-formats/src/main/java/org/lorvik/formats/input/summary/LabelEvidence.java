@@ -10,7 +10,7 @@ public final class LabelEvidence {
   /** The first unquoted label such as NA, or empty. */
   public static final String NULL_WORD = "label_null_word";
 
-  /** Whether an unquoted label is no number, address or null word. */
+  /** Whether an unquoted label is no number, date, address or null word. */
   public static final String HAS_WORD = "has_label_word";
 
   /** The spaces around the unquoted labels, or empty if they are not compared. */
@@ -23,7 +23,7 @@ public final class LabelEvidence {
     if (!nullWord.isEmpty()
         && readings.stream().noneMatch(other -> getValue(other, HAS_WORD).equals("true"))) {
       throw new InvalidInputException(
-          "%s: the label or topic '%s' stands for a missing value, since the others are numbers, host names, URLs or quoted; give its rows a value, or quote it if it is one"
+          "%s: the label or topic '%s' stands for a missing value, since the others are numbers, dates, host names, URLs or quoted; give its rows a value, or quote it if it is one"
               .formatted(part.location(), nullWord));
     }
     String spaces = getValue(part, SPACES);

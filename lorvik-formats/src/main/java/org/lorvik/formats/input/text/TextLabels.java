@@ -1,5 +1,6 @@
 package org.lorvik.formats.input.text;
 
+import org.lorvik.formats.input.filter.DateFormats;
 import java.util.Map;
 import org.lorvik.formats.input.IdType;
 import org.lorvik.formats.input.InputOptions;
@@ -77,7 +78,8 @@ final class TextLabels {
     if (FieldValues.isNullMarker(lines.bytes, start, end)) {
       nullWord = nullWord.isEmpty() ? label.toString() : nullWord;
     } else if (!hasWord && !isAddress(start, end)) {
-      hasWord = !FieldValues.isNumber(label.toString());
+      String text = label.toString();
+      hasWord = !FieldValues.isNumber(text) && !DateFormats.isDate(text);
     }
   }
 

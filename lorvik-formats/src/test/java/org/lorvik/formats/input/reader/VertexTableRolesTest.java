@@ -188,6 +188,8 @@ class VertexTableRolesTest {
       value = {
         "1,1/2,NA ! 'NA' stands for a missing value",
         "1,NULL/2,-2.5 ! 'NULL' stands for a missing value",
+        "1,2026-01-15/2,NA/3,2026-02 ! 'NA' stands for a missing value",
+        "1,2026-01-15 10:00/2,NULL ! 'NULL' stands for a missing value",
         "1,a.example/2,None ! 'None' stands for a missing value",
         "1,\"a\"/2,NA ! stands for a missing value",
         "1,a/2,\\N ! stands for a missing value",
