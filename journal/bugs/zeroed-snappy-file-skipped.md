@@ -6,8 +6,15 @@
 - **Measured.** Hadoop 3.5.0 writes one empty block for an empty file and after a large write, and two after `finish` and `resetState`. So the first idea, to allow a single one, refuses valid files.
 - **Test.** `inputs/zeroed_snappy_file_skipped`, `CompressionTest`.
 - **Cost.** snappy-java's Hadoop stream (measured) and Go's framed writer (from its source) write 0 bytes for no data, and Hive writes empty bucket files. With such an extension or `format=parquet`, these must now be deleted. Three concatenated empty Hadoop files are refused.
-- **Limits.** A file of 0 bytes without such an extension is an ordinary empty part. Zeros in place of exactly the last gzip members have the bytes of a padded file, which stays readable.
+- **Limits.** A file of 0 bytes without such an extension is an ordinary empty part.
 
 ## EMR's directory marker was refused
 
 - **Found by** a model that did not write the code. With `format=parquet`, the empty `day=1_$folder$` counted as a truncated file. It is skipped again; `inputs/ordinary_inputs_now_refused` shows it.
+
+## A zeroed last gzip member
+
+- **Found by** a model that did not write the code, as a lead. A crash after an append can leave such a file, whose last edges were lost.
+- **Fix.** Padding fills a block, so zeros that could hold a member are an error unless the file's size is a multiple of 512.
+- **Test.** `CompressionTest`. Its padded file had an arbitrary size, and now ends at a block.
+- **Limit.** One such file in 512 has the bytes of a padded one, and is read.

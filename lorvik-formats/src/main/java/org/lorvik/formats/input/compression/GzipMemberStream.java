@@ -1,18 +1,29 @@
 package org.lorvik.formats.input.compression;
 
+import org.apache.commons.io.input.BoundedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
- * Decompresses concatenated gzip members, the last of which may be padded with zeros. The JDK's
+ * Decompresses concatenated gzip members, the last of which may be padded to a block. The JDK's
  * GZIPInputStream would also ignore a damaged header of a later member.
  */
 final class GzipMemberStream extends BlockInputStream {
-  private final InputStream source;
+  /** Every block size of a tape or a disk is a multiple of this. */
+  private static final int BLOCK_BYTES = 512;
+
+  /** A member's header and trailer, and an empty deflate stream. */
+  private static final int EMPTY_MEMBER_BYTES = 20;
+
+  private final BoundedInputStream source;
 
   /** {@code source} supports marks, so the decoder leaves it at the end of each member. */
   GzipMemberStream(InputStream source) throws IOException {
+    this(BoundedInputStream.builder().setInputStream(source).get());
+  }
+
+  private GzipMemberStream(BoundedInputStream source) throws IOException {
     super(new GzipCompressorInputStream(source));
     this.source = source;
   }
@@ -28,6 +39,7 @@ final class GzipMemberStream extends BlockInputStream {
   }
 
   private boolean hasNextMember() throws IOException {
+    long memberEndOffset = source.getCount();
     source.mark(1);
     int value = source.read();
     if (value > 0) {
@@ -40,6 +52,12 @@ final class GzipMemberStream extends BlockInputStream {
     if (value > 0) {
       // The zeros may have replaced a member.
       throw new IOException("data follows the zero padding");
+    }
+    long zeroCount = source.getCount() - memberEndOffset;
+    if (zeroCount > EMPTY_MEMBER_BYTES && source.getCount() % BLOCK_BYTES != 0) {
+      throw new IOException(
+          "it ends with %d zero bytes that fill no block of %d bytes, and may have replaced a member"
+              .formatted(zeroCount, BLOCK_BYTES));
     }
     return false;
   }

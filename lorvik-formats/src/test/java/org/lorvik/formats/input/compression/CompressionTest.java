@@ -111,11 +111,21 @@ class CompressionTest {
   @Test
   void acceptsZeroPaddingOnlyAfterTheLastGzipMember() throws IOException {
     appendStream("gz", 3);
-    content.write(new byte[100_000]);
+    content.write(new byte[102_400 - content.size()]);
     assertThat(readEdges("gz", content.toByteArray())).isEqualTo(expectedEdges);
     appendStream("gz", 3);
     assertThatThrownBy(() -> readEdges("gz", content.toByteArray()))
         .hasMessageContaining("data follows the zero padding");
+  }
+
+  @Test
+  void refusesZeroedLastGzipMember() throws IOException {
+    appendStream("gz", 3);
+    int memberOffset = content.size();
+    appendStream("gz", 3);
+    byte[] bytes = content.toByteArray();
+    Arrays.fill(bytes, memberOffset, bytes.length, (byte) 0);
+    assertThatThrownBy(() -> readEdges("gz", bytes)).hasMessageContaining("replaced a member");
   }
 
   @ParameterizedTest
