@@ -8,7 +8,6 @@ Models found these by reading the code, or saw them once. The README's known iss
   still stopped. The job needs about that time under load, so the server may have been resumed, but no sender of SIGCONT is known. In 16 further runs, with the stop during the upload or
   the publication, the job paused. The test now reports such a completion as a violation if the server is still stopped.
 - `S3Download` ignores a response's `Content-Range`, so it would accept another range than the requested one.
-- A restarted `graph update` reads a change list that was an empty write at its first start.
 
 ## Failed jobs and dead processes
 

@@ -10,3 +10,5 @@
 
 **A tester's finds.** A restarted `graph update` planned no step for a change list that had become an empty write, so its pin was never compared. The first plan now checks that every pinned list has a step (`data/restart_skips_emptied_changes`).
 Still open: damaged runs restart all stages, also if the imported graph is intact. That fails a job whose import an earlier release has finished (`operator/power_loss_after_upgrade_fails_job`).
+
+**The reverse case,** a lead from reading: a list that was an empty write had no pin, so a restart read the files that it had gained. It is now pinned without files, which also covers the case above (`InputPinsTest`).

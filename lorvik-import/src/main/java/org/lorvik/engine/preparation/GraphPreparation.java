@@ -118,7 +118,7 @@ public final class GraphPreparation implements StageRunner {
       pins.checkComplete();
       next = JobPlanner.planFirstStage(firstPlanner);
       if (next instanceof NextStep.RunStage(var firstState)) {
-        pins.checkChangeLists(firstState);
+        pins.pinEmptyChangeLists(firstState);
       }
     } else {
       PreparationState state = loadState(context, finishedStage);

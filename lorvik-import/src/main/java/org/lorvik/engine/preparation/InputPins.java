@@ -1,5 +1,6 @@
 package org.lorvik.engine.preparation;
 
+import org.lorvik.engine.proto.UpdateSpec;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -98,15 +99,15 @@ final class InputPins {
     }
   }
 
-  /** Fails a restarted update that has no step for a pinned change list, which is now empty. */
-  void checkChangeLists(PreparationStateOrBuilder firstState) throws IOException {
-    for (PinnedInput pinned : getPins().getInputsList()) {
-      if (context.spec().hasUpdateGraph()
-          && pinned.getFilesCount() > 0
+  /** Pins the change lists of an update that have no step, since they are empty writes. */
+  void pinEmptyChangeLists(PreparationStateOrBuilder firstState) throws IOException {
+    UpdateSpec update = context.spec().getUpdateGraph();
+    for (String location :
+        List.of(update.getAddEdges().getLocation(), update.getRemoveEdges().getLocation())) {
+      if (!location.isEmpty()
           && firstState.getDerivation().getStepsList().stream()
-              .noneMatch(step -> step.getInput().getLocation().equals(pinned.getLocation()))) {
-        PinnedFile file = pinned.getFiles(0);
-        throw createChangeException(file.getLocation(), file.getVersionsList(), null);
+              .noneMatch(step -> step.getInput().getLocation().equals(location))) {
+        pinInput(createInput(location, GRAPH_ROLE).build());
       }
     }
   }

@@ -70,6 +70,19 @@ class InputPinsTest {
     assertRestartFails(restart, "mem:/graph/graph.manifest");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"mem:/added", "mem:/removed"})
+  void restartNamesAFileInAFormerlyEmptyChangeList(String directory) throws IOException {
+    startJob("update");
+    cluster.files.deleteRecursively(directory);
+    cluster.files.writeFile(directory + "/_SUCCESS", new byte[0]);
+    Stage restart = createRestart(runToLastStage(Stage.getDefaultInstance()));
+    var _ = runToLastStage(restart);
+
+    writeText(directory + "/b", "1 2");
+    assertRestartFails(restart, directory + "/b");
+  }
+
   @Test
   void longListingIsStoredOutsideTheStage() throws IOException {
     startJob("run");
