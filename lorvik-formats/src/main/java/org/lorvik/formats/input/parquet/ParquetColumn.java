@@ -1,5 +1,6 @@
 package org.lorvik.formats.input.parquet;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hardwood.Validity;
@@ -119,9 +120,18 @@ final class ParquetColumn implements ColumnValues {
       case DOUBLE -> doubles = reader.getDoubles();
       default -> binaries = reader.getBinaryValues();
     }
+    boolean isOutermost = true;
     for (int layer = 0; layer < reader.getLayerCount(); layer++) {
       if (reader.getLayerKind(layer) == LayerKind.REPEATED) {
-        listOffsets = reader.getLayerOffsets(layer);
+        int[] offsets = reader.getLayerOffsets(layer);
+        // Nested lists are flattened.
+        listOffsets =
+            isOutermost
+                ? offsets
+                : Arrays.stream(listOffsets, 0, reader.getRecordCount() + 1)
+                    .map(index -> offsets[index])
+                    .toArray();
+        isOutermost = false;
       }
     }
   }

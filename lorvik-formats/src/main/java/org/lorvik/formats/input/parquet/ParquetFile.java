@@ -1,5 +1,6 @@
 package org.lorvik.formats.input.parquet;
 
+import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
@@ -29,16 +30,16 @@ public final class ParquetFile implements Closeable {
 
   interface BatchConsumer {
     /** Returns whether to continue. {@code batch} is valid only during the call. */
-    boolean readBatch(ColumnReaders batch, long previousRowCount) throws IOException;
+    boolean readBatch(ParquetBatch batch, long previousRowCount) throws IOException;
   }
 
   /** {@link RowGroupPredicate#byteRange} selects a row group by its midpoint. */
-  private record GroupSummary(long midpoint, long rowCount) {}
+  private record GroupSummary(int index, long midpoint, long rowCount) {}
 
   private record Summary(
-      List<ColumnSchema> columns, List<GroupSummary> groups, String pandasMetadata) {}
+      List<ColumnSchema> columns, List<GroupSummary> groups, String pandasMetadata, boolean hasPadding) {}
 
-  private record ReadPlan(long pageBytes, long lookaheadBytes, int batchRowCount) {}
+  private record ReadPlan(long pageBytes, long lookaheadBytes, int batchRowCount, long copyBytes) {}
 
   private final ParquetSource source;
   private final long footerHeapBytes;
@@ -70,25 +71,67 @@ public final class ParquetFile implements Closeable {
         .sum();
   }
 
-  /**
-   * Passes each row of {@code range} to {@code consumer} once. The library stops before a page that
-   * exceeds the reservation. The read then starts again with a larger one, and skips those rows.
-   */
-  void readBatches(List<ColumnSchema> columns, RowGroupPredicate range, BatchConsumer consumer)
+  /** Passes each row of the groups with a midpoint in the byte range to {@code consumer} once. */
+  void readBatches(List<ColumnSchema> selected, long startOffset, long endOffset, BatchConsumer consumer)
       throws IOException {
+    List<ColumnSchema> columns =
+        selected.stream().allMatch(this::isSelectableByPath) ? selected : summary.columns;
     ReadPlan plan =
         runWithReader(0, 0, reader -> source.callLibrary(() -> planRead(reader, columns)));
-    BatchRead read = new BatchRead(columns, range, consumer, plan);
+    if (!summary.hasPadding) {
+      var read = new BatchRead(columns, RowGroupPredicate.byteRange(startOffset, endOffset), consumer, plan);
+      runRead(read, plan, read::readRemainingRows);
+      return;
+    }
+    long rowCount = 0;
+    for (GroupSummary group : summary.groups) {
+      if (group.midpoint >= startOffset && group.midpoint < endOffset) {
+        long firstRow = rowCount;
+        var read =
+            new BatchRead(
+                columns,
+                RowGroupPredicate.byteRange(0, Long.MAX_VALUE),
+                (batch, row) -> consumer.readBatch(batch, firstRow + row),
+                plan);
+        runRead(read, plan, reader -> readCopy(reader.getFileMetaData(), group, columns, read));
+        if (read.isStopped) {
+          return;
+        }
+        rowCount += group.rowCount;
+      }
+    }
+  }
+
+  private long readCopy(
+      FileMetaData file, GroupSummary group, List<ColumnSchema> columns, BatchRead read)
+      throws IOException {
+    RowGroup padded = file.rowGroups().get(group.index);
+    try (ParquetFileReader copy =
+        source.callLibrary(
+            () ->
+                ParquetFileReader.open(
+                    PaddedPages.copyRowGroup(source, file, padded, columns),
+                    ParquetMemory.CONTEXT))) {
+      return read.readRemainingRows(copy);
+    }
+  }
+
+  /**
+   * The library stops before a page that exceeds the reservation. The read then starts again with a
+   * larger one, and skips the consumed rows.
+   */
+  private void runRead(BatchRead read, ReadPlan plan, IOFunction<ParquetFileReader, Long> attempt)
+      throws IOException {
     long pageBytes = plan.pageBytes;
     while (true) {
       try {
-        var _ = runWithReader(pageBytes, plan.lookaheadBytes, read::readRemainingRows);
+        var _ = runWithReader(pageBytes + plan.copyBytes, plan.lookaheadBytes, attempt);
         return;
       } catch (ParquetMemory.LimitException exception) {
         read.limitBytes =
             ParquetMemory.raiseLimit(
                 exception.workingSetBytes,
-                HeapBudget.PROCESS.getMaxReaderBytes() - footerHeapBytes);
+                HeapBudget.PROCESS.getMaxReaderBytes() - footerHeapBytes - plan.copyBytes);
         read.batchRowCount = Math.min(read.batchRowCount, RETRY_BATCH_ROW_COUNT);
         pageBytes = ParquetMemory.getHeapBytes(read.limitBytes);
       }
@@ -100,6 +143,14 @@ public final class ParquetFile implements Closeable {
     if (retainedReader != null) {
       retainedReader.close();
     }
+  }
+
+  /** The library selects columns only by path. Otherwise all are read, and accessed by index. */
+  private boolean isSelectableByPath(ColumnSchema column) {
+    String path = column.fieldPath().toString();
+    return !path.isEmpty()
+        && summary.columns.stream().filter(each -> each.fieldPath().toString().equals(path)).count()
+            == 1;
   }
 
   /** A large footer is parsed in each call, so that no reader holds it while waiting for heap. */
@@ -128,21 +179,22 @@ public final class ParquetFile implements Closeable {
 
   private static Summary summarizeFooter(ParquetFileReader reader) {
     List<GroupSummary> groups = new ArrayList<>();
-    for (RowGroup group : reader.getFileMetaData().rowGroups()) {
+    for (int index = 0; index < reader.getFileMetaData().rowGroups().size(); index++) {
+      RowGroup group = reader.getFileMetaData().rowGroups().get(index);
       if (group.numRows() > 0) {
         long bytes =
             group.columns().stream()
                 .mapToLong(chunk -> chunk.metaData().totalCompressedSize())
                 .sum();
         groups.add(
-            new GroupSummary(
+            new GroupSummary(index,
                 group.columns().getFirst().chunkStartOffset() + bytes / 2, group.numRows()));
       }
     }
     return new Summary(
         reader.getFileSchema().getColumns(),
         groups,
-        reader.getFileMetaData().keyValueMetadata().getOrDefault("pandas", ""));
+        reader.getFileMetaData().keyValueMetadata().getOrDefault("pandas", ""), PaddedPages.hasPadding(reader.getFileMetaData()));
   }
 
   private ReadPlan planRead(ParquetFileReader reader, List<ColumnSchema> columns)
@@ -151,7 +203,10 @@ public final class ParquetFile implements Closeable {
     return new ReadPlan(
         ParquetMemory.estimateBytes(source, groups, columns),
         ParquetMemory.getLookaheadBytes(groups, columns),
-        Integer.highestOneBit(ParquetMemory.chooseBatchRowCount(groups, columns)));
+        Integer.highestOneBit(ParquetMemory.chooseBatchRowCount(groups, columns)),
+        summary.hasPadding
+            ? groups.stream().mapToLong(group -> PaddedPages.getCopyBytes(group, columns)).max().orElse(0)
+            : 0);
   }
 
   /** The state of {@link #readBatches} across its attempts. */
@@ -162,19 +217,20 @@ public final class ParquetFile implements Closeable {
     private long limitBytes;
     private int batchRowCount;
     private long consumedRowCount;
+    private boolean isStopped;
 
     BatchRead(
         List<ColumnSchema> columns,
         RowGroupPredicate range,
         BatchConsumer consumer,
         ReadPlan plan) {
-      String[] paths =
-          columns.stream()
-              .map(column -> column.fieldPath().toString())
-              .distinct()
-              .toArray(String[]::new);
       projection =
-          paths.length < columns.size() ? ColumnProjection.all() : ColumnProjection.columns(paths);
+          columns.equals(summary.columns)
+              ? ColumnProjection.all()
+              : ColumnProjection.columns(
+                  columns.stream()
+                      .map(column -> column.fieldPath().toString())
+                      .toArray(String[]::new));
       this.range = range;
       this.consumer = consumer;
       limitBytes = plan.pageBytes + plan.lookaheadBytes;
@@ -197,7 +253,8 @@ public final class ParquetFile implements Closeable {
                     .formatted(source.name(), row, consumedRowCount));
           }
           consumedRowCount += batch.getRecordCount();
-          if (!consumer.readBatch(batch, row)) {
+          if (!consumer.readBatch(new ParquetBatch(source, batch, projection.projectsAll()), row)) {
+            isStopped = true;
             break;
           }
         }

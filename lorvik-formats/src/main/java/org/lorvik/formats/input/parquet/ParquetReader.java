@@ -1,6 +1,5 @@
 package org.lorvik.formats.input.parquet;
 
-import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.Closeable;
 import java.io.IOException;
@@ -43,7 +42,7 @@ public final class ParquetReader implements Closeable {
     AtomicBoolean hasBinaryId = new AtomicBoolean();
     readBatches(
         table.getProjection(),
-        RowGroupPredicate.byteRange(0, Long.MAX_VALUE),
+        0, Long.MAX_VALUE,
         (batch, _) -> {
           hasBinaryId.set(
               Arrays.stream(table.openColumns(batch))
@@ -91,7 +90,7 @@ public final class ParquetReader implements Closeable {
     }
     readBatches(
         table.getProjection(),
-        RowGroupPredicate.byteRange(startOffset, endOffset),
+        startOffset, endOffset,
         (batch, firstRow) -> {
           new ParquetRows(file, previousRowCount + firstRow + 1, table, batch, output)
               .readBatch(batch.getRecordCount());
@@ -144,9 +143,9 @@ public final class ParquetReader implements Closeable {
   }
 
   void readBatches(
-      List<ColumnSchema> columns, RowGroupPredicate range, ParquetFile.BatchConsumer consumer)
+      List<ColumnSchema> columns, long startOffset, long endOffset, ParquetFile.BatchConsumer consumer)
       throws IOException {
-    parquetFile.readBatches(columns, range, consumer);
+    parquetFile.readBatches(columns, startOffset, endOffset, consumer);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.lorvik.formats.input.parquet;
 
-import dev.hardwood.reader.ColumnReaders;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +49,7 @@ final class ParquetRows {
       InputFile file,
       long firstRowNumber,
       ParquetTable table,
-      ColumnReaders readers,
+      ParquetBatch readers,
       SplitOutput output) {
     this.output = output;
     this.firstRowNumber = firstRowNumber;

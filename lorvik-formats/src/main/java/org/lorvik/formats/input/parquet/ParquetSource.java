@@ -40,6 +40,9 @@ final class ParquetSource implements dev.hardwood.InputFile {
     } catch (IOException | RuntimeException exception) {
       ParquetMemory.rethrowLimitFailure(exception);
       throw translateFailure(exception);
+    } catch (StackOverflowError error) {
+      // The library parses a nested schema recursively.
+      throw createFileError(error);
     }
   }
 
@@ -49,6 +52,10 @@ final class ParquetSource implements dev.hardwood.InputFile {
     if (failure != null) {
       throw failure;
     }
+    return createFileError(exception);
+  }
+
+  InvalidInputException createFileError(Throwable exception) {
     return new InvalidInputException(
         file.location
             + ": the Parquet file is truncated, corrupt or unsupported ("

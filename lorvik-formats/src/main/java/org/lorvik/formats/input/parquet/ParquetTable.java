@@ -1,7 +1,6 @@
 package org.lorvik.formats.input.parquet;
 
 import dev.hardwood.metadata.PhysicalType;
-import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.schema.ColumnSchema;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -38,7 +37,6 @@ public final class ParquetTable {
   /** The stored columns of the null type that are lists in the input's other files. */
   private final BitSet nullLists = new BitSet();
 
-  /** The library selects columns by path, so such a file's columns are all read, by index. */
   private final boolean hasDuplicatePaths;
 
   private final List<PartitionColumn> partitionColumns = new ArrayList<>();
@@ -261,9 +259,6 @@ public final class ParquetTable {
 
   /** Returns the stored columns to read, of which one is always needed to count the rows. */
   List<ColumnSchema> getProjection() {
-    if (hasDuplicatePaths) {
-      return storedColumns;
-    }
     List<ColumnSchema> projection =
         Stream.of(
                 IntStream.of(selectedIndexes),
@@ -279,18 +274,16 @@ public final class ParquetTable {
   }
 
   /** Returns the source, target and weight columns that exist, in that order. */
-  ColumnValues[] openColumns(ColumnReaders readers) {
+  ColumnValues[] openColumns(ParquetBatch readers) {
     return IntStream.of(selectedIndexes)
         .mapToObj(index -> openColumn(readers, index))
         .toArray(ColumnValues[]::new);
   }
 
-  ColumnValues openColumn(ColumnReaders readers, int index) {
+  ColumnValues openColumn(ParquetBatch readers, int index) {
     return isStored(index)
         ? new ParquetColumn(
-            hasDuplicatePaths
-                ? readers.getColumnReader(index)
-                : readers.getColumnReader(storedColumns.get(index).fieldPath().toString()),
+readers.getColumnReader(storedColumns.get(index)),
             file.options,
             nullLists.get(index))
         : getPartitionColumn(index);

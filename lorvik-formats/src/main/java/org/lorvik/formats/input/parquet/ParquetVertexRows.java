@@ -1,6 +1,5 @@
 package org.lorvik.formats.input.parquet;
 
-import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -70,7 +69,7 @@ public final class ParquetVertexRows {
               .toList();
       reader.readBatches(
           projection.isEmpty() ? stored.subList(0, 1) : projection,
-          RowGroupPredicate.byteRange(startOffset, endOffset),
+          startOffset, endOffset,
           (batches, previousRowCount) -> {
             List<ColumnValues> columns = new ArrayList<>();
             for (int index : indexes) {
@@ -79,7 +78,7 @@ public final class ParquetVertexRows {
               String name = names.get(index);
               columns.add(
                   index < stored.size()
-                      ? new ParquetColumn(batches.getColumnReader(name), options)
+                      ? new ParquetColumn(batches.getColumnReader(stored.get(index)), options)
                       : new PartitionColumn(
                           name,
                           Objects.requireNonNull(PartitionValues.findValue(file, name)),

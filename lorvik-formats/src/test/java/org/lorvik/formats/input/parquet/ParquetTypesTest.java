@@ -161,6 +161,26 @@ class ParquetTypesTest {
   }
 
   @Test
+  void readsNestedListOfDirections() throws IOException {
+    byte[] content =
+        ParquetFiles.writeBatch(
+            createSchema("source")
+                .primitive("target", INT64, REQUIRED)
+                .list(
+                    "directed",
+                    OPTIONAL,
+                    outer -> outer.list(REQUIRED, inner -> inner.primitive(BOOLEAN, REQUIRED))),
+            batch ->
+                batch
+                    .longs(0, new long[] {1, 3, 5})
+                    .longs(1, new long[] {2, 4, 6})
+                    .list("directed", new int[] {0, 0, 0, 1})
+                    .list("directed.list.element", new int[] {0, 1})
+                    .booleans(2, new boolean[] {false}));
+    assertThat(readEdges(content, "")).containsExactly("1>2", "3>4", "5>6", "6>5");
+  }
+
+  @Test
   void rejectsListWithMixedDirections() throws IOException {
     byte[] content =
         ParquetFiles.writeBatch(
