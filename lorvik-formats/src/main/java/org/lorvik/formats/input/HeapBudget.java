@@ -55,6 +55,16 @@ public final class HeapBudget {
    */
   public <T> T runReserved(String description, long bytes, IOSupplier<T> action)
       throws IOException {
+    Runnable release = reserveBytes(description, bytes);
+    try {
+      return action.get();
+    } finally {
+      release.run();
+    }
+  }
+
+  /** Reserves {@code bytes} until the returned action runs. A thread holds one reservation. */
+  public Runnable reserveBytes(String description, long bytes) throws InterruptedIOException {
     Reservation reservation =
         new Reservation(Math.max(1, RetainedHeap.PROCESS.scaleReservation(bytes) >> 20));
     try {
@@ -63,11 +73,7 @@ public final class HeapBudget {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException(description + ": interrupted while waiting for heap memory");
     }
-    try {
-      return action.get();
-    } finally {
-      releaseReservation(reservation);
-    }
+    return () -> releaseReservation(reservation);
   }
 
   private synchronized void acquireReservation(Reservation reservation)

@@ -94,7 +94,7 @@ public final class FirstRowCheck {
       return;
     }
     TextLayout layout = Preamble.detectLayout(file);
-    try (LineBuffer lines = new LineBuffer(file, 0, Long.MAX_VALUE)) {
+    try (LineBuffer lines = LineBuffer.openSample(file)) {
       FieldScanner fields = new FieldScanner(lines, layout.delimiter, file.options);
       while (!unconfirmedRows.isEmpty() && lines.startLine() && lines.getOffset() < endOffset) {
         List<String> row = lines.getOffset() < layout.dataOffset ? List.of() : fields.readFields();

@@ -1,5 +1,6 @@
 package org.lorvik.formats.input.text;
 
+import org.lorvik.formats.input.HeapBudget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -21,6 +22,13 @@ final class LineBuffer implements Closeable {
   private static final int MAX_LINE_BYTES = 1 << 20;
   private static final int MAX_ADJACENCY_LINE_BYTES = 64 << 20;
   private static final int PADDING = 64;
+  private static final int INITIAL_CAPACITY = BLOCK_BYTES + 1024;
+
+  /** Only a line of an adjacency list needs a larger buffer, which {@link HeapBudget} counts. */
+  private static final int MAX_UNRESERVED_CAPACITY = 4 * MAX_LINE_BYTES;
+
+  /** The largest buffer, and the previous one while it is copied. */
+  private static final long RESERVED_BYTES = 100L << 20;
 
   /** A zeroed sector of 512 bytes contains such a run at a multiple of its length in some block. */
   private static final byte[] ZERO_RUN = new byte[128];
@@ -28,7 +36,7 @@ final class LineBuffer implements Closeable {
   private static final int MAX_NUMBERED_BAD_ROW_OFFSET = 16 << 20;
   private static final byte[] UTF8_BOM = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
-  byte[] bytes = new byte[BLOCK_BYTES + 1024];
+  byte[] bytes = new byte[INITIAL_CAPACITY];
 
   /** The index of the next byte to parse. */
   int position;
@@ -44,6 +52,13 @@ final class LineBuffer implements Closeable {
   private int lineStart;
   private boolean isEndOfFile;
   private boolean isClosed;
+  private @Nullable Runnable releaseHeap;
+  private boolean isSample;
+
+  /** In a sample, the last {@code omittedByteCount} bytes before this terminator are not buffered. */
+  private int truncationIndex;
+
+  private long omittedByteCount;
 
   LineBuffer(InputFile file, long startOffset, long endOffset) throws IOException {
     this.file = file;
@@ -52,6 +67,13 @@ final class LineBuffer implements Closeable {
     this.maxLineBytes = file.isAdjacency() ? MAX_ADJACENCY_LINE_BYTES : MAX_LINE_BYTES;
     this.bufferOffset = Math.max(0, startOffset - 1);
     this.input = file.openText(bufferOffset);
+  }
+
+  /** Opens the whole file, but buffers at most the first MiB of each line of an adjacency list. */
+  static LineBuffer openSample(InputFile file) throws IOException {
+    LineBuffer lines = new LineBuffer(file, 0, Long.MAX_VALUE);
+    lines.isSample = file.isAdjacency();
+    return lines;
   }
 
   static boolean isTerminator(byte value) {
@@ -121,7 +143,7 @@ final class LineBuffer implements Closeable {
 
   /** Returns the offset of {@code position} in the file's text. */
   long getOffset() {
-    return bufferOffset + position;
+    return bufferOffset + position + (position > truncationIndex ? omittedByteCount : 0);
   }
 
   /** Continues a quoted field after the terminator at {@code index}. Indexes stay valid. */
@@ -141,7 +163,12 @@ final class LineBuffer implements Closeable {
     boolean isFirstFill = filledEnd == 0 && !isEndOfFile;
     filledEnd -= completeEnd;
     System.arraycopy(bytes, completeEnd, bytes, 0, filledEnd);
-    bufferOffset += completeEnd;
+    bufferOffset += completeEnd + omittedByteCount;
+    omittedByteCount = 0;
+    if (releaseHeap != null && filledEnd <= BLOCK_BYTES) {
+      bytes = Arrays.copyOf(bytes, INITIAL_CAPACITY);
+      releaseReservation();
+    }
     position = 0;
     lineStart = 0;
     completeEnd = 0;
@@ -171,9 +198,69 @@ final class LineBuffer implements Closeable {
         completeEnd = index + 1;
         return true;
       }
+      if (isSample && index - completeEnd == MAX_LINE_BYTES) {
+        truncateLine(index);
+        return true;
+      }
     }
+    throw createLengthError("the limit of " + maxLineBytes + " bytes");
+  }
+
+  /** Discards the line at {@code completeEnd} from its last delimiter before {@code limit}. */
+  private void truncateLine(int limit) throws IOException {
+    bufferOffset += omittedByteCount;
+    omittedByteCount = 0;
+    truncationIndex = limit;
+    boolean isQuoted = false;
+    for (int index = completeEnd; index < limit; index++) {
+      isQuoted ^= bytes[index] == '"';
+      if (!isQuoted && Delimiters.CANDIDATES.indexOf(bytes[index]) >= 0) {
+        truncationIndex = index;
+      }
+    }
+    int end = limit;
+    while (!isTerminator(bytes[end])) {
+      if (++end == filledEnd) {
+        omittedByteCount += end - truncationIndex;
+        if (omittedByteCount > maxLineBytes) {
+          throw createLengthError("the limit of " + maxLineBytes + " bytes");
+        }
+        end = truncationIndex;
+        filledEnd = truncationIndex;
+        readBlock();
+      }
+    }
+    omittedByteCount += end - truncationIndex;
+    System.arraycopy(bytes, end, bytes, truncationIndex, filledEnd - end);
+    filledEnd -= end - truncationIndex;
+    completeEnd = truncationIndex + 1;
+  }
+
+  private InvalidInputException createLengthError(String limit) throws IOException {
     lineStart = completeEnd;
-    throw createError("the line is longer than the limit of " + maxLineBytes + " bytes");
+    return createError("the line is longer than " + limit);
+  }
+
+  private void growBuffer() throws IOException {
+    int capacity = 2 * bytes.length;
+    if (file.isAdjacency() && !isSample && capacity > MAX_UNRESERVED_CAPACITY) {
+      if (2L * capacity > HeapBudget.PROCESS.getMaxReaderBytes()) {
+        throw createLengthError(
+            "the %d MiB that this worker's heap allows; raise --worker-memory, or divide the list into several lines with the same first id"
+                .formatted(bytes.length >> 20));
+      }
+      if (releaseHeap == null) {
+        releaseHeap = HeapBudget.PROCESS.reserveBytes(file.location, RESERVED_BYTES);
+      }
+    }
+    bytes = Arrays.copyOf(bytes, capacity);
+  }
+
+  private void releaseReservation() {
+    if (releaseHeap != null) {
+      releaseHeap.run();
+      releaseHeap = null;
+    }
   }
 
   private boolean readBlock() throws IOException {
@@ -181,7 +268,7 @@ final class LineBuffer implements Closeable {
       return false;
     }
     if (filledEnd + BLOCK_BYTES + PADDING > bytes.length) {
-      bytes = Arrays.copyOf(bytes, 2 * bytes.length);
+      growBuffer();
     }
     int count = input.readNBytes(bytes, filledEnd, BLOCK_BYTES);
     checkZeroRuns(filledEnd, filledEnd + count);
@@ -258,6 +345,7 @@ final class LineBuffer implements Closeable {
   public void close() throws IOException {
     if (!isClosed) {
       isClosed = true;
+      releaseReservation();
       input.close();
     }
   }

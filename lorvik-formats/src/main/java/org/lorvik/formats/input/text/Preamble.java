@@ -36,14 +36,14 @@ public final class Preamble {
     if (file.options.isVertexFile()) {
       JobOutputFiles.presetOptions(file, false, /* hasTextValues= */ false);
     }
-    try (LineBuffer lines = new LineBuffer(file, 0, Long.MAX_VALUE)) {
+    try (LineBuffer lines = LineBuffer.openSample(file)) {
       return new Preamble(file, lines).parseLines();
     }
   }
 
   /** Returns the offset after the option skip_lines, and refuses a file that is not text. */
   static long findTextOffset(InputFile file) throws IOException {
-    try (LineBuffer lines = new LineBuffer(file, 0, Long.MAX_VALUE)) {
+    try (LineBuffer lines = LineBuffer.openSample(file)) {
       Preamble preamble = new Preamble(file, lines);
       preamble.readFirstLine();
       return preamble.layout.dataOffset;

@@ -39,7 +39,7 @@ final class TextSample {
   TextSample(InputFile file, long startOffset) throws IOException {
     this.file = file;
     long characterCount = 0;
-    try (LineBuffer buffer = new LineBuffer(file, 0, Long.MAX_VALUE)) {
+    try (LineBuffer buffer = LineBuffer.openSample(file)) {
       for (long number = 1;
           lines.size() < MAX_ROW_COUNT && characterCount < MAX_CHARACTER_COUNT;
           number++) {
@@ -67,7 +67,7 @@ final class TextSample {
   /** Fills {@link #rows} with the fields of the lines from the layout's data offset. */
   void readRows(TextLayout layout) throws IOException {
     int maxFieldCount = layout.hasAttributeDictionary ? 2 : MAX_FIELD_COUNT;
-    try (LineBuffer buffer = new LineBuffer(file, 0, Long.MAX_VALUE)) {
+    try (LineBuffer buffer = LineBuffer.openSample(file)) {
       FieldScanner fields = new FieldScanner(buffer, layout.delimiter, file.options);
       while (rows.size() < MAX_ROW_COUNT
           && (rows.size() < 2 || buffer.getOffset() < firstRowEndOffset + MAX_CHARACTER_COUNT)

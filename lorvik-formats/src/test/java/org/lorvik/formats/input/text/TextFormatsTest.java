@@ -1,5 +1,12 @@
 package org.lorvik.formats.input.text;
 
+import org.lorvik.formats.input.file.InputFile;
+import org.lorvik.formats.input.InputOptions;
+import org.lorvik.storage.InMemoryStorage;
+import org.lorvik.storage.Storage;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -239,6 +246,35 @@ class TextFormatsTest {
         .hasMessageContaining("line 2: the line is longer than the limit of 1048576 bytes");
     assertThat(readText("1" + " 1234567".repeat(200_000), "format=adjacency", 500_000).edges)
         .hasSize(200_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void sampleTruncatesLongAdjacencyListsAndKeepsOffsets(String terminator) throws IOException {
+    String hub = "1" + " \"a b\"".repeat(400_000);
+    List<String> lines = List.of(hub, hub, "2 3", hub);
+    Storage storage = new InMemoryStorage();
+    storage.writeFile("mem:/a", String.join(terminator, lines).getBytes(StandardCharsets.UTF_8));
+    var file = new InputFile(storage, "mem:/a", new InputOptions(Map.of("format", "adjacency")));
+
+    try (LineBuffer sample = LineBuffer.openSample(file)) {
+      long expectedOffset = 0;
+      for (String line : lines) {
+        assertThat(sample.getOffset()).isEqualTo(expectedOffset);
+        String prefix = sample.readLine();
+        assertThat(prefix.length()).isBetween(3, 1 << 20);
+        assertThat((line + " ").startsWith(prefix + " ") && !prefix.endsWith("a")).isTrue();
+        expectedOffset += line.length() + terminator.length();
+      }
+      assertThat(sample.readLine()).isNull();
+    }
+  }
+
+  @Test
+  void readsLinesAroundAdjacencyListsThatReserveHeap() throws IOException {
+    String hub = "1" + " ".repeat(5 << 20) + "2\n";
+    assertThat(readText(hub + hub + "3 4\n" + hub, "format=adjacency skip_lines=1", 3 << 20).edges)
+        .containsExactly("1>2", "3>4", "1>2");
   }
 
   @Test
