@@ -88,3 +88,4 @@ Model testers listed the first table's at `594b93c` as possible losses or wrong 
 | `skip_lines` on a divided file of words | [The same bytes are two files with different titles](bugs/divided-file-loses-declarations.md) |
 | An old graph without a recorded direction has some undirected edges | Its manifest and edges equal those of a directed graph with reciprocal links: the rows `1,2,Undirected` and `2,3,Directed` were stored like `1 2`, `2 1` and `2 3`. Refusing both would refuse almost every old web graph. |
 | A restarted update reads a formerly empty change list | [Reproduced and fixed](bugs/restart-reads-changed-input.md) |
+| `S3Download` ignores `Content-Range` | [Reproduced and fixed](bugs/s3-content-range-ignored.md) |

@@ -7,7 +7,6 @@ Models found these by reading the code, or saw them once. The README's known iss
 - Seen once, on 192e909d: the job of `connectors/s3_hung_upload` was `COMPLETED` 76 s after the test had sent SIGSTOP to its S3 server. The output was not checked, nor whether the server was
   still stopped. The job needs about that time under load, so the server may have been resumed, but no sender of SIGCONT is known. In 16 further runs, with the stop during the upload or
   the publication, the job paused. The test now reports such a completion as a violation if the server is still stopped.
-- `S3Download` ignores a response's `Content-Range`, so it would accept another range than the requested one.
 
 ## Failed jobs and dead processes
 

@@ -10,4 +10,7 @@ It was a known issue, which a model tester reproduced with `data/known_25_stale_
 
 **Test.** That script, which now accepts this refusal if the output stays empty. Its `--control` run still delays the request.
 
-**Cost.** One request per job, and credentials without the permission no longer work for outputs. A permission that is revoked during a job is not noticed.
+**Cost.** One request per job, and credentials without the permission no longer work for outputs.
+
+**A permission that is revoked during the job** left the same object for good (`connectors/revoked_listing_leaves_object`). A sweep now counts only if it could list the uploads, so the last 8 ended jobs are swept every 10 s
+until the permission returns. The object is visible until the next sweep: without the upload's id, no request can prevent it. Each sweep of an S3 output costs one more request.

@@ -221,6 +221,11 @@ public final class GuardedStorage implements ReplicatedStorage {
   }
 
   @Override
+  public boolean canListUploads(String directory) throws IOException {
+    return storage.canListUploads(directory);
+  }
+
+  @Override
   public boolean isOpenForWriting(String location) throws IOException {
     return storage.isOpenForWriting(location);
   }

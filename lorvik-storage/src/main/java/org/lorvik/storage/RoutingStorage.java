@@ -53,6 +53,11 @@ public final class RoutingStorage implements ReplicatedStorage, AutoCloseable {
   }
 
   @Override
+  public boolean canListUploads(String directory) throws IOException {
+    return getBackend(directory).canListUploads(directory);
+  }
+
+  @Override
   public boolean isOpenForWriting(String location) throws IOException {
     return getBackend(location).isOpenForWriting(location);
   }

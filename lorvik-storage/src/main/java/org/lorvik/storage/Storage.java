@@ -215,6 +215,11 @@ public interface Storage {
     return List.of();
   }
 
+  /** Returns false if a policy hides the uploads that a deletion of {@code directory} must abort. */
+  default boolean canListUploads(String directory) throws IOException {
+    return true;
+  }
+
   /** Returns whether the backend knows that a writer has the file open. See docs/input-files.md. */
   default boolean isOpenForWriting(String location) throws IOException {
     return false;

@@ -1,6 +1,5 @@
 package org.lorvik.storage.s3;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,7 +7,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.lorvik.storage.RejectedRequestException;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -65,16 +63,15 @@ final class MultipartUpload {
     }
   }
 
-  /** Throws if a policy forbids listing the uploads beside {@code location}. */
-  static void checkListPermission(S3Client client, String location)
-      throws RejectedRequestException {
-    ObjectName name = ObjectName.parseLocation(location);
+  /** Returns false if a policy forbids listing the uploads below {@code directory}. */
+  static boolean canListUploads(S3Client client, ObjectName directory) {
     try {
-      client.listMultipartUploads(b -> b.bucket(name.bucket()).prefix(name.key()).maxUploads(1));
+      client.listMultipartUploads(
+          b -> b.bucket(directory.bucket()).prefix(directory.getPrefix()).maxUploads(1));
+      return true;
     } catch (S3Exception exception) {
       if (isAccessDenied(exception)) {
-        throw new RejectedRequestException(
-            new IOException("an output needs the permission s3:ListBucketMultipartUploads"));
+        return false;
       }
       throw exception;
     }

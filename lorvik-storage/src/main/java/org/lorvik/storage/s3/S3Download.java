@@ -1,5 +1,7 @@
 package org.lorvik.storage.s3;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import static org.lorvik.storage.StorageExceptions.createEndOfFileException;
 import static org.lorvik.storage.StorageExceptions.createMissingFileException;
 
@@ -26,6 +28,8 @@ final class S3Download extends InputStream {
 
   private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
   private static final int MAX_ATTEMPTS_WITHOUT_PROGRESS = 5;
+  private static final Pattern CONTENT_RANGE =
+      Pattern.compile("bytes (\\d{1,18})-(\\d{1,18})/(\\d{1,18})");
 
   private final S3Client client;
   private final String location;
@@ -106,6 +110,21 @@ final class S3Download extends InputStream {
     }
   }
 
+  /** HTTP lets a server or a proxy ignore a range, and send the whole object without that header. */
+  private boolean hasRequestedRange(GetObjectResponse response, long requestedEndOffset) {
+    long length = response.contentLength();
+    if (response.contentRange() == null) {
+      return offset == 0
+          && length <= requestedEndOffset
+          && response.sdkHttpResponse().statusCode() == HttpURLConnection.HTTP_OK;
+    }
+    Matcher range = CONTENT_RANGE.matcher(response.contentRange());
+    return range.matches()
+        && Long.parseLong(range.group(1)) == offset
+        && Long.parseLong(range.group(2)) == offset + length - 1
+        && offset + length == Math.min(requestedEndOffset, Long.parseLong(range.group(3)));
+  }
+
   private ResponseInputStream<GetObjectResponse> requestRange(
       long requestedEndOffset, @Nullable String expectedEtag) throws IOException {
     ObjectName name = ObjectName.parseLocation(location);
@@ -118,7 +137,16 @@ final class S3Download extends InputStream {
     }
     try {
       // A zero timeout lets the caller delay its first read.
-      return client.getObject(request.build(), ResponseTransformer.toInputStream(Duration.ZERO));
+      var response =
+          client.getObject(request.build(), ResponseTransformer.toInputStream(Duration.ZERO));
+      if (!hasRequestedRange(response.response(), requestedEndOffset)) {
+        response.abort();
+        throw new IOException(
+            "the response to a request for the bytes from offset %d has %d bytes and the Content-Range %s"
+                .formatted(
+                    offset, response.response().contentLength(), response.response().contentRange()));
+      }
+      return response;
     } catch (NoSuchKeyException exception) {
       throw createMissingFileException(location);
     } catch (S3Exception exception) {

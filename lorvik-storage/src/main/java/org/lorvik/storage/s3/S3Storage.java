@@ -154,8 +154,14 @@ public final class S3Storage extends RemoteStorage {
       return listChildren(location, namePrefix);
     } catch (S3Exception exception) {
       checkNotDenied(location, exception);
-      throw exception;
+      if (namePrefix.isEmpty() || exception.statusCode() != HttpURLConnection.HTTP_BAD_REQUEST) {
+        throw exception;
+      }
     }
+    // A directory bucket lists only prefixes that end with the delimiter.
+    return fetchChildren(location, "").stream()
+        .filter(child -> child.getName().startsWith(namePrefix))
+        .toList();
   }
 
   private List<FileStatus> listChildren(String location, String namePrefix) {
@@ -195,6 +201,13 @@ public final class S3Storage extends RemoteStorage {
   @Override
   public List<FileStatus> listPendingUploads(String directory) throws IOException {
     return callListing(directory, () -> fetchPendingUploads(ObjectName.parseLocation(directory)));
+  }
+
+  @Override
+  public boolean canListUploads(String directory) throws IOException {
+    return callListing(
+        directory,
+        () -> MultipartUpload.canListUploads(client, ObjectName.parseLocation(directory)));
   }
 
   private List<FileStatus> fetchPendingUploads(ObjectName directory) {
@@ -276,9 +289,12 @@ public final class S3Storage extends RemoteStorage {
 
   @Override
   protected StorageOutput openOutput(String location, Durability durability) throws IOException {
-    if (isFenceMarker(location)) {
-      // The deletion of a fenced directory must find the uploads of paused writers.
-      MultipartUpload.checkListPermission(client, location);
+    // The deletion of a fenced directory must find the uploads of paused writers.
+    if (isFenceMarker(location)
+        && !MultipartUpload.canListUploads(
+            client, ObjectName.parseLocation(location.substring(0, location.lastIndexOf('/'))))) {
+      throw new RejectedRequestException(
+          new IOException("an output needs the permission s3:ListBucketMultipartUploads"));
     }
     return new S3Output(client, location, Map.of());
   }

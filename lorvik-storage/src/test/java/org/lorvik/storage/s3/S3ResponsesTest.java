@@ -1,5 +1,6 @@
 package org.lorvik.storage.s3;
 
+import java.io.InputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -58,6 +59,59 @@ class S3ResponsesTest {
   void stopServer() {
     storage.close();
     server.stop(0);
+  }
+
+  @Test
+  void listsByPrefixInDirectoryBucket() throws IOException {
+    server.createContext(
+        "/express",
+        exchange -> {
+          if (exchange.getRequestURI().getQuery().matches(".*prefix=[^&]*/(&.*)?")) {
+            sendResponse(
+                exchange,
+                200,
+                "<Result><IsTruncated>false</IsTruncated><Contents><Key>a/c</Key><Size>1</Size></Contents>"
+                    + "<Contents><Key>a/_b</Key><Size>1</Size></Contents></Result>");
+          } else {
+            sendResponse(exchange, 400, "<Error><Code>InvalidRequest</Code></Error>");
+          }
+        });
+
+    assertThat(storage.listByPrefix("s3://express/a", "_"))
+        .map(FileStatus::getName)
+        .containsExactly("_b");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "206, bytes 2-5/6, 2345, true",
+    "200, , 012345, false",
+    "206, , 2345, false",
+    "206, bytes 0-3/6, 0123, false",
+    "206, bytes 2-3/6, 23, false",
+    "206, bytes 2-5/6, 23, false"
+  })
+  void downloadAcceptsOnlyTheRequestedRange(
+      int status, @Nullable String range, String body, boolean isAccepted) throws IOException {
+    String bucket = "range-" + Integer.toHexString(Objects.hash(status, range, body));
+    server.createContext(
+        "/" + bucket,
+        exchange -> {
+          if (range != null) {
+            exchange.getResponseHeaders().add("Content-Range", range);
+          }
+          sendResponse(exchange, status, body);
+        });
+    String location = "s3://" + bucket + "/a";
+
+    if (isAccepted) {
+      try (InputStream input = storage.openStream(location, 2)) {
+        assertThat(input).hasContent("2345");
+      }
+    } else {
+      assertThatThrownBy(() -> storage.openStream(location, 2))
+          .hasMessageContaining("Content-Range");
+    }
   }
 
   @Test

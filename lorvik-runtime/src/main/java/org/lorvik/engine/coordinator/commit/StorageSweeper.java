@@ -40,6 +40,7 @@ public final class StorageSweeper {
   private final SequencedSet<ReplicatedJob> waitingJobs = new LinkedHashSet<>();
   private final Set<ReplicatedJob> runningDeletions = new HashSet<>();
   private final Set<ReplicatedJob> recentDeletions = new HashSet<>();
+  private List<ReplicatedJob> recentJobs = List.of();
   private long membershipVersion = -1;
   private long endedJobCount;
 
@@ -56,7 +57,7 @@ public final class StorageSweeper {
   static Callable<Boolean> prepareDeletion(LeaderContext context, ReplicatedJob job) {
     Storage storage = context.getStorage();
     ClaimOwnership ownership = ClaimOwnership.forJob(context, job);
-    boolean hasS3Claim = job.hasClaim() && job.getSpec().getOutputLocation().startsWith("s3:");
+    boolean hasS3Claim = hasS3Claim(job);
     JobLocations locations = context.getJobLocations(job);
     OutputClaim claim = context.getOutputClaim(job);
     boolean isAbandoned =
@@ -103,7 +104,7 @@ public final class StorageSweeper {
             .filter(ReplicatedJob::hasEnded)
             .sorted(Comparator.comparingLong(job -> -job.getEndNumber()))
             .toList();
-    List<ReplicatedJob> recentJobs = endedJobs.stream().limit(RECENT_JOB_COUNT).toList();
+    recentJobs = endedJobs.stream().limit(RECENT_JOB_COUNT).toList();
     // The output of a job without a claim may never have worked.
     List<ReplicatedJob> jobs =
         endedJobs.stream().filter(job -> job.hasClaim() || recentJobs.contains(job)).toList();
@@ -129,13 +130,38 @@ public final class StorageSweeper {
       recentDeletions.add(job);
       context.submitWork(
           Scheduler.ExecutorKind.CONCURRENT,
-          prepareDeletion(context, job),
-          _ -> {
-            remainingSweepCounts.computeIfPresent(job, (_, count) -> count - 1);
+          prepareSweep(job),
+          isFenced -> {
+            if (isFenced || !recentJobs.contains(job)) {
+              remainingSweepCounts.computeIfPresent(job, (_, count) -> count - 1);
+            }
             finishDeletion(job);
           },
           _ -> finishDeletion(job));
     }
+  }
+
+  /** The work returns false if an upload of a paused worker may have survived the deletion. */
+  private Callable<Boolean> prepareSweep(ReplicatedJob job) {
+    Callable<Boolean> deletion = prepareDeletion(context, job);
+    if (!hasS3Claim(job)) {
+      return deletion;
+    }
+    Storage storage = context.getStorage();
+    String claim = context.getJobLocations(job).stagingDirectory();
+    return () -> {
+      boolean canAbortUploads;
+      try {
+        canAbortUploads = storage.canListUploads(claim);
+      } finally {
+        deletion.call();
+      }
+      return canAbortUploads;
+    };
+  }
+
+  private static boolean hasS3Claim(ReplicatedJob job) {
+    return job.hasClaim() && job.getSpec().getOutputLocation().startsWith("s3:");
   }
 
   private void finishDeletion(ReplicatedJob job) {
