@@ -133,7 +133,7 @@ public interface Schema {
   /**
    * Declares that the program reads no edge's target or weight, and sends along no single edge. A
    * job that imports its input then stores only what its channels need, and such a call may fail
-   * it.
+   * it. Channels may send any values.
    */
   void omitEdgeLists();
 

@@ -58,6 +58,45 @@ class CombinedChannelTest {
     assertThat(result.getSuperstepCount()).isEqualTo(hasEdge ? 2 : 1);
   }
 
+  @Property(seed = "1")
+  void sendsAnyValuesWithoutEdgeLists(@ForAll Combiner combiner, @ForAll boolean isVector) {
+    LocalJob job = ScriptedProgram.createJob().setPartitionCount(2);
+    LongStream.range(0, 100).forEach(id -> job.addEdge(id, (id + 7) % 100));
+    double identity = combiner == Combiner.SUM ? -0.0 : combineDoubles(combiner, List.of());
+    List<List<Double>> valuesByRemainder = List.of(List.of(identity), List.of(2.0, 3.0));
+    runWith(
+        job::runJob,
+        schema -> {
+          schema.addLongProperty("output");
+          schema.omitEdgeLists();
+          ChannelOptions options = new ChannelOptions(Direction.OUT, combiner, null, true, false);
+          var vectors = isVector ? schema.addDoubleVectorChannel("vectors", 1, options) : null;
+          var scalars = isVector ? null : schema.addDoubleChannel("scalars", options);
+          return vertex -> {
+            if (vertex.getSuperstep() == 0) {
+              for (double value : valuesByRemainder.get((int) vertex.getId() % 2)) {
+                if (isVector) {
+                  vertex.sendToNeighbors(vectors, new double[] {value});
+                } else {
+                  vertex.sendToNeighbors(scalars, value);
+                }
+              }
+              return;
+            }
+            double[] message = new double[1];
+            if (isVector) {
+              vertex.readCombinedMessage(vectors, message);
+            } else {
+              message[0] = vertex.getCombinedMessage(scalars);
+            }
+            List<Double> sent = valuesByRemainder.get((int) (vertex.getId() + 1) % 2);
+            assertThat(isVector ? vertex.hasMessage(vectors) : vertex.hasMessage(scalars)).isTrue();
+            assertThat(message[0] + 0.0).isEqualTo(combineDoubles(combiner, sent) + 0.0);
+            vertex.voteToHalt();
+          };
+        });
+  }
+
   @Property(tries = 100, seed = "1")
   void combinesEveryMessage(
       @ForAll long seed,

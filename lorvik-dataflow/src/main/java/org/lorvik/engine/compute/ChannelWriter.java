@@ -30,6 +30,7 @@ final class ChannelWriter {
   private final boolean usesOutEdges;
   private final boolean checksInEdges;
   private final boolean needsPositiveValues;
+  private final boolean omitsEdgeLists;
   private long frontierSize;
   private long digest;
 
@@ -38,7 +39,8 @@ final class ChannelWriter {
   private int batchEnd;
 
   ChannelWriter(
-      int threadIndex, BoundChannel channel, Outbox outbox, @Nullable EagerQueue eagerQueue) {
+      int threadIndex, BoundChannel channel, Outbox outbox, @Nullable EagerQueue eagerQueue, boolean omitsEdgeLists) {
+    this.omitsEdgeLists = omitsEdgeLists;
     this.eagerQueue = eagerQueue;
     this.threadIndex = threadIndex;
     this.channel = channel;
@@ -78,13 +80,25 @@ final class ChannelWriter {
       senders.addSender(vertex, bits);
       frontierSize += outDegree + 1L;
     } else if (values == 0 || isUnstorable(bits) || getLong(values, vertex) != absentBits) {
-      // The column holds one value per vertex, and none that could reduce to "no message".
-      for (int copy = getCopyCount(bits); copy > 0; copy--) {
-        outbox.sendAlongEdges(threadIndex, vertex, bits);
-      }
+      sendUnstorableValue(vertex, outDegree, bits);
     } else {
       setLong(values, vertex, bits);
       frontierSize += outDegree + 1L;
+    }
+  }
+
+  /** The column holds one value per vertex, and none that could reduce to "no message". */
+  private void sendUnstorableValue(int vertex, int outDegree, long bits) {
+    if (omitsEdgeLists && values != 0) {
+      // The channel is a sum of doubles, in which 0.0 replaces -0.0.
+      long previous = getLong(values, vertex);
+      double sum = Double.longBitsToDouble(previous) + Double.longBitsToDouble(bits) + 0.0;
+      setLong(values, vertex, Double.doubleToLongBits(sum));
+      frontierSize += previous == absentBits ? outDegree + 1L : 0;
+      return;
+    }
+    for (int copy = getCopyCount(bits); copy > 0; copy--) {
+      outbox.sendAlongEdges(threadIndex, vertex, bits);
     }
   }
 
@@ -126,6 +140,7 @@ final class ChannelWriter {
     }
     digest = Digests.addToHash(digest, Digests.foldWords(words) + vertex);
     if (!isFirstSenderWithoutEdges(vertex, outDegree)
+        && !(omitsEdgeLists && outbox.tryCombineVector(vertex, words))
         && outbox.addVector(threadIndex, vertex, words)) {
       frontierSize += outDegree + 1L;
     }

@@ -89,6 +89,11 @@ public class Outbox {
     throw spec.createException("has no direction");
   }
 
+  /** Combines {@code words} with the vector that {@code vertex} has sent, if there is one. */
+  protected boolean tryCombineVector(int vertex, long[] words) {
+    return false;
+  }
+
   /** Takes a vector of sendToNeighbors. Returns false if it became point-to-point messages. */
   protected boolean addVector(int threadIndex, int vertex, long[] words) {
     throw spec.createException("does not carry vectors");

@@ -163,6 +163,17 @@ public record ChannelSpec(
     return hasProperty() && reducer != null;
   }
 
+  /**
+   * Returns whether an outbox column cannot hold every value that a vertex may send, such as the
+   * combiner's identity, or two values for an edge function.
+   */
+  boolean maySendAlongEdges() {
+    boolean isLabel = hasProperty() && reducer == null;
+    boolean combinesInColumn =
+        alwaysDense && edgeFunction == null && (vectorWordCount > 0 || reducer == Reducer.DOUBLE_SUM);
+    return edges != null && !isLabel && !combinesInColumn;
+  }
+
   /** Returns the edges of a channel that has a direction. */
   public LayoutKey requireEdges() {
     if (edges == null) {

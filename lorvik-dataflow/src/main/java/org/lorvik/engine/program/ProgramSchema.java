@@ -404,7 +404,13 @@ public final class ProgramSchema implements Schema {
 
   /** Returns what the program requires of the graph, apart from its channels' needs. */
   public GraphRequirements getDeclaredRequirements() {
-    return requirements.build();
+    return requirements.build().toBuilder().setOmitsEdgeLists(omitsEdgeLists()).build();
+  }
+
+  /** Returns whether the program has called {@link #omitEdgeLists}, and no channel needs them. */
+  public boolean omitsEdgeLists() {
+    return requirements.getOmitsEdgeLists()
+        && channels.stream().noneMatch(ChannelSpec::maySendAlongEdges);
   }
 
   private int addChannel(ChannelSpec channel) {

@@ -1,5 +1,6 @@
 package org.lorvik.engine.channel.vector;
 
+import org.lorvik.engine.program.Reducer;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
@@ -144,6 +145,20 @@ final class VectorOutbox extends Outbox implements ChannelInput.NeighborValues {
       for (int index = 0; index < count; index++, address += channel.vectorBytes) {
         setLong(address, 0, Double.doubleToLongBits(values[index]));
       }
+    }
+    return true;
+  }
+
+  @Override
+  protected boolean tryCombineVector(int vertex, long[] words) {
+    if (getSenderBit(vertex) == 0) {
+      return false;
+    }
+    long target = getAddress(vertex);
+    Reducer reducer = channel.getReducer();
+    for (int index = 0; index < words.length; index++) {
+      long bits = reducer.combineBits(getLong(target, index), words[index]);
+      setLong(target, index, reducer.canonicalizeNan(bits));
     }
     return true;
   }
