@@ -200,9 +200,11 @@ final class ProgramOptions {
     if (hasPredecessors) {
       parameters.put("predecessors", "true");
     }
-    parseNamedParameters().forEach(
-        (key, value) ->
-            checkUsage(parameters.put(key, value) == null, "--param " + key + " repeats --" + key));
+    parseNamedParameters()
+        .forEach(
+            (key, value) ->
+                checkUsage(
+                    parameters.put(key, value) == null, "--param " + key + " repeats --" + key));
     return parameters;
   }
 

@@ -215,7 +215,9 @@ public interface Storage {
     return List.of();
   }
 
-  /** Returns false if a policy hides the uploads that a deletion of {@code directory} must abort. */
+  /**
+   * Returns false if a policy hides the uploads that a deletion of {@code directory} must abort.
+   */
   default boolean canListUploads(String directory) throws IOException {
     return true;
   }

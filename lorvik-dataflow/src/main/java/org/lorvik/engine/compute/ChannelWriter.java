@@ -39,7 +39,11 @@ final class ChannelWriter {
   private int batchEnd;
 
   ChannelWriter(
-      int threadIndex, BoundChannel channel, Outbox outbox, @Nullable EagerQueue eagerQueue, boolean omitsEdgeLists) {
+      int threadIndex,
+      BoundChannel channel,
+      Outbox outbox,
+      @Nullable EagerQueue eagerQueue,
+      boolean omitsEdgeLists) {
     this.omitsEdgeLists = omitsEdgeLists;
     this.eagerQueue = eagerQueue;
     this.threadIndex = threadIndex;

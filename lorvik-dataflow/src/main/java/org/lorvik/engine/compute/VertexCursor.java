@@ -100,7 +100,11 @@ final class VertexCursor extends SuperstepValues implements Vertex {
       BoundChannel bound = readers[channel].channel;
       writers[channel] =
           new ChannelWriter(
-              threadIndex, bound, partition.getOutbox(channel), readers[channel].getEagerQueue(), schema.omitsEdgeLists());
+              threadIndex,
+              bound,
+              partition.getOutbox(channel),
+              readers[channel].getEagerQueue(),
+              schema.omitsEdgeLists());
       PropertyConstraint constraint = bound.getPropertyConstraint();
       if (constraint != null && previous != null) {
         constraints[bound.getSpec().property()] = constraint;

@@ -170,7 +170,9 @@ public record ChannelSpec(
   boolean maySendAlongEdges() {
     boolean isLabel = hasProperty() && reducer == null;
     boolean combinesInColumn =
-        alwaysDense && edgeFunction == null && (vectorWordCount > 0 || reducer == Reducer.DOUBLE_SUM);
+        alwaysDense
+            && edgeFunction == null
+            && (vectorWordCount > 0 || reducer == Reducer.DOUBLE_SUM);
     return edges != null && !isLabel && !combinesInColumn;
   }
 

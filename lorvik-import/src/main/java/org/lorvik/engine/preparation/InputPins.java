@@ -1,6 +1,5 @@
 package org.lorvik.engine.preparation;
 
-import org.lorvik.engine.proto.UpdateSpec;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +22,7 @@ import org.lorvik.engine.proto.PinnedInputs;
 import org.lorvik.engine.proto.PreparationState;
 import org.lorvik.engine.proto.PreparationStateOrBuilder;
 import org.lorvik.engine.proto.SectionKind;
+import org.lorvik.engine.proto.UpdateSpec;
 import org.lorvik.storage.Durability;
 
 /**

@@ -273,7 +273,8 @@ class DerivedGraphTest {
         importLines("source target", "http://com.example.www/ http://org.example.www/"));
     assertFailure(JobSpec.newBuilder().setContractGraph(byDomain), "'http://com.example.www/'");
     byDomain.setLocation(
-        importLines("source target", "com.example.www org.example.www", "a.com b.com", "c.com d.com"));
+        importLines(
+            "source target", "com.example.www org.example.www", "a.com b.com", "c.com d.com"));
     assertFailure(JobSpec.newBuilder().setContractGraph(byDomain), "'com.example.www'");
 
     byDomain.setLocation(importLines("source target", "net.example.de www.example.org"));

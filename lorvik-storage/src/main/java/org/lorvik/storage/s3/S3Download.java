@@ -1,7 +1,5 @@
 package org.lorvik.storage.s3;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import static org.lorvik.storage.StorageExceptions.createEndOfFileException;
 import static org.lorvik.storage.StorageExceptions.createMissingFileException;
 
@@ -9,6 +7,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.sync.ResponseTransformer;
@@ -110,7 +110,9 @@ final class S3Download extends InputStream {
     }
   }
 
-  /** HTTP lets a server or a proxy ignore a range, and send the whole object without that header. */
+  /**
+   * HTTP lets a server or a proxy ignore a range, and send the whole object without that header.
+   */
   private boolean hasRequestedRange(GetObjectResponse response, long requestedEndOffset) {
     long length = response.contentLength();
     if (response.contentRange() == null) {
@@ -144,7 +146,9 @@ final class S3Download extends InputStream {
         throw new IOException(
             "the response to a request for the bytes from offset %d has %d bytes and the Content-Range %s"
                 .formatted(
-                    offset, response.response().contentLength(), response.response().contentRange()));
+                    offset,
+                    response.response().contentLength(),
+                    response.response().contentRange()));
       }
       return response;
     } catch (NoSuchKeyException exception) {

@@ -1,6 +1,5 @@
 package org.lorvik.engine.channel.vector;
 
-import org.lorvik.engine.program.Reducer;
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 import static org.lorvik.engine.memory.NativeMemory.setLong;
 
@@ -22,6 +21,7 @@ import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.ColumnCodec;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
+import org.lorvik.engine.program.Reducer;
 import org.lorvik.engine.proto.EdgeDirection;
 
 /**

@@ -1,9 +1,9 @@
 package org.lorvik.formats.input.compression;
 
-import org.apache.commons.io.input.BoundedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.input.BoundedInputStream;
 
 /**
  * Decompresses concatenated gzip members, the last of which may be padded to a block. The JDK's

@@ -109,7 +109,9 @@ public final class InputLister {
     return hasOnlySuccessFile(storage, location);
   }
 
-  /** Other tools match any depth with **. As the last component, it selects whole trees here too. */
+  /**
+   * Other tools match any depth with **. As the last component, it selects whole trees here too.
+   */
   private static void checkNotRecursiveGlob(String location) {
     if (location.replaceFirst("/\\*\\*$", "").contains("**")
         && !InputNames.listGlobComponents(location).isEmpty()) {

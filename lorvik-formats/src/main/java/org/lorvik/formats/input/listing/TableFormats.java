@@ -1,9 +1,9 @@
 package org.lorvik.formats.input.listing;
 
-import java.util.HashSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,8 +114,7 @@ final class TableFormats {
   }
 
   /** Refuses a committed file that is missing, unless a glob or the filter excludes it. */
-  void checkMissingFiles(RejectedPartitions partitions)
-      throws IOException {
+  void checkMissingFiles(RejectedPartitions partitions) throws IOException {
     for (Map.Entry<Table, TableLog> entry : logsByTable.entrySet()) {
       Table table = entry.getKey();
       for (String location : entry.getValue().getCurrentFiles()) {
@@ -144,7 +143,8 @@ final class TableFormats {
   }
 
   /** Refuses a part of a Hive transactional table, since only the metastore knows its state. */
-  static void checkNotHiveTransaction(FileStatus directory, DirectoryCache directories) throws IOException {
+  static void checkNotHiveTransaction(FileStatus directory, DirectoryCache directories)
+      throws IOException {
     if (HIVE_TRANSACTION_NAME.matcher(directory.getName()).matches()
         || (HIVE_OR_DATED_NAME.matcher(directory.getName()).matches()
             && directories.listDirectory(directory.location()).stream()

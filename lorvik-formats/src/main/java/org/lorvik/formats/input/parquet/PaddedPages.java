@@ -71,7 +71,8 @@ final class PaddedPages {
       int index = column.columnIndex();
       chunks.set(index, pages.copyChunk(source, group.columns().get(index)));
     }
-    byte[] footer = encodeFooter(file, new RowGroup(chunks, group.totalByteSize(), group.numRows()));
+    byte[] footer =
+        encodeFooter(file, new RowGroup(chunks, group.totalByteSize(), group.numRows()));
     return InputFile.of(pages.copy.put(footer).putInt(footer.length).put(MAGIC).flip().slice());
   }
 
@@ -103,7 +104,8 @@ final class PaddedPages {
         // A chunk of version 2 has no padding.
         copy.position(startOffset).put(pages.rewind());
         long dictionaryBytes = metadata.dataPageOffset() - chunk.chunkStartOffset();
-        return describeChunk(metadata, metadata.codec(), startOffset, startOffset + dictionaryBytes);
+        return describeChunk(
+            metadata, metadata.codec(), startOffset, startOffset + dictionaryBytes);
       }
       int bodyIndex = pages.position() + reader.getBytesRead();
       copyPage(header, pages.slice(bodyIndex, header.compressedPageSize()), metadata.codec());

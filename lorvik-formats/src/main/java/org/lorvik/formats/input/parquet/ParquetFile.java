@@ -37,7 +37,10 @@ public final class ParquetFile implements Closeable {
   private record GroupSummary(int index, long midpoint, long rowCount) {}
 
   private record Summary(
-      List<ColumnSchema> columns, List<GroupSummary> groups, String pandasMetadata, boolean hasPadding) {}
+      List<ColumnSchema> columns,
+      List<GroupSummary> groups,
+      String pandasMetadata,
+      boolean hasPadding) {}
 
   private record ReadPlan(long pageBytes, long lookaheadBytes, int batchRowCount, long copyBytes) {}
 
@@ -72,14 +75,17 @@ public final class ParquetFile implements Closeable {
   }
 
   /** Passes each row of the groups with a midpoint in the byte range to {@code consumer} once. */
-  void readBatches(List<ColumnSchema> selected, long startOffset, long endOffset, BatchConsumer consumer)
+  void readBatches(
+      List<ColumnSchema> selected, long startOffset, long endOffset, BatchConsumer consumer)
       throws IOException {
     List<ColumnSchema> columns =
         selected.stream().allMatch(this::isSelectableByPath) ? selected : summary.columns;
     ReadPlan plan =
         runWithReader(0, 0, reader -> source.callLibrary(() -> planRead(reader, columns)));
     if (!summary.hasPadding) {
-      var read = new BatchRead(columns, RowGroupPredicate.byteRange(startOffset, endOffset), consumer, plan);
+      var read =
+          new BatchRead(
+              columns, RowGroupPredicate.byteRange(startOffset, endOffset), consumer, plan);
       runRead(read, plan, read::readRemainingRows);
       return;
     }
@@ -187,14 +193,15 @@ public final class ParquetFile implements Closeable {
                 .mapToLong(chunk -> chunk.metaData().totalCompressedSize())
                 .sum();
         groups.add(
-            new GroupSummary(index,
-                group.columns().getFirst().chunkStartOffset() + bytes / 2, group.numRows()));
+            new GroupSummary(
+                index, group.columns().getFirst().chunkStartOffset() + bytes / 2, group.numRows()));
       }
     }
     return new Summary(
         reader.getFileSchema().getColumns(),
         groups,
-        reader.getFileMetaData().keyValueMetadata().getOrDefault("pandas", ""), PaddedPages.hasPadding(reader.getFileMetaData()));
+        reader.getFileMetaData().keyValueMetadata().getOrDefault("pandas", ""),
+        PaddedPages.hasPadding(reader.getFileMetaData()));
   }
 
   private ReadPlan planRead(ParquetFileReader reader, List<ColumnSchema> columns)
@@ -205,7 +212,10 @@ public final class ParquetFile implements Closeable {
         ParquetMemory.getLookaheadBytes(groups, columns),
         Integer.highestOneBit(ParquetMemory.chooseBatchRowCount(groups, columns)),
         summary.hasPadding
-            ? groups.stream().mapToLong(group -> PaddedPages.getCopyBytes(group, columns)).max().orElse(0)
+            ? groups.stream()
+                .mapToLong(group -> PaddedPages.getCopyBytes(group, columns))
+                .max()
+                .orElse(0)
             : 0);
   }
 

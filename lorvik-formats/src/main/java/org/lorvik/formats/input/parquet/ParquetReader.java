@@ -42,7 +42,8 @@ public final class ParquetReader implements Closeable {
     AtomicBoolean hasBinaryId = new AtomicBoolean();
     readBatches(
         table.getProjection(),
-        0, Long.MAX_VALUE,
+        0,
+        Long.MAX_VALUE,
         (batch, _) -> {
           hasBinaryId.set(
               Arrays.stream(table.openColumns(batch))
@@ -90,7 +91,8 @@ public final class ParquetReader implements Closeable {
     }
     readBatches(
         table.getProjection(),
-        startOffset, endOffset,
+        startOffset,
+        endOffset,
         (batch, firstRow) -> {
           new ParquetRows(file, previousRowCount + firstRow + 1, table, batch, output)
               .readBatch(batch.getRecordCount());
@@ -143,7 +145,10 @@ public final class ParquetReader implements Closeable {
   }
 
   void readBatches(
-      List<ColumnSchema> columns, long startOffset, long endOffset, ParquetFile.BatchConsumer consumer)
+      List<ColumnSchema> columns,
+      long startOffset,
+      long endOffset,
+      ParquetFile.BatchConsumer consumer)
       throws IOException {
     parquetFile.readBatches(columns, startOffset, endOffset, consumer);
   }

@@ -283,9 +283,7 @@ public final class ParquetTable {
   ColumnValues openColumn(ParquetBatch readers, int index) {
     return isStored(index)
         ? new ParquetColumn(
-readers.getColumnReader(storedColumns.get(index)),
-            file.options,
-            nullLists.get(index))
+            readers.getColumnReader(storedColumns.get(index)), file.options, nullLists.get(index))
         : getPartitionColumn(index);
   }
 }

@@ -69,7 +69,8 @@ public final class ParquetVertexRows {
               .toList();
       reader.readBatches(
           projection.isEmpty() ? stored.subList(0, 1) : projection,
-          startOffset, endOffset,
+          startOffset,
+          endOffset,
           (batches, previousRowCount) -> {
             List<ColumnValues> columns = new ArrayList<>();
             for (int index : indexes) {

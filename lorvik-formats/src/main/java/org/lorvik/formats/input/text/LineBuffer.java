@@ -1,6 +1,5 @@
 package org.lorvik.formats.input.text;
 
-import org.lorvik.formats.input.HeapBudget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.lorvik.formats.input.HeapBudget;
 import org.lorvik.formats.input.InvalidInputException;
 import org.lorvik.formats.input.file.InputFile;
 
@@ -55,7 +55,9 @@ final class LineBuffer implements Closeable {
   private @Nullable Runnable releaseHeap;
   private boolean isSample;
 
-  /** In a sample, the last {@code omittedByteCount} bytes before this terminator are not buffered. */
+  /**
+   * In a sample, the last {@code omittedByteCount} bytes before this terminator are not buffered.
+   */
   private int truncationIndex;
 
   private long omittedByteCount;

@@ -1,10 +1,10 @@
 package org.lorvik.formats.input.text;
 
-import org.lorvik.formats.input.filter.DateFormats;
 import java.util.Map;
 import org.lorvik.formats.input.IdType;
 import org.lorvik.formats.input.InputOptions;
 import org.lorvik.formats.input.InvalidValueException;
+import org.lorvik.formats.input.filter.DateFormats;
 import org.lorvik.formats.input.ids.FieldValues;
 import org.lorvik.formats.input.ids.StringId;
 import org.lorvik.formats.input.summary.LabelEvidence;

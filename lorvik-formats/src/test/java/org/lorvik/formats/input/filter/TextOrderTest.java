@@ -1,8 +1,5 @@
 package org.lorvik.formats.input.filter;
 
-import java.util.Comparator;
-import java.time.format.FormatStyle;
-import java.time.LocalDateTime;
 import static dev.hardwood.metadata.PhysicalType.DOUBLE;
 import static dev.hardwood.metadata.PhysicalType.INT64;
 import static dev.hardwood.metadata.RepetitionType.REQUIRED;
@@ -12,10 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hardwood.schema.FileSchema;
 import java.io.IOException;
+import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.format.FormatStyle;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -1,12 +1,5 @@
 package org.lorvik.formats.input.text;
 
-import org.lorvik.formats.input.file.InputFile;
-import org.lorvik.formats.input.InputOptions;
-import org.lorvik.storage.InMemoryStorage;
-import org.lorvik.storage.Storage;
-import java.nio.charset.StandardCharsets;
-import java.util.Map;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -14,15 +7,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.formats.input.InputOptions;
 import org.lorvik.formats.input.InvalidInputException;
 import org.lorvik.formats.input.RecordedGraph;
+import org.lorvik.formats.input.file.InputFile;
+import org.lorvik.storage.InMemoryStorage;
+import org.lorvik.storage.Storage;
 
 /** In the tables, a slash stands for a line break and a tilde for a tab. */
 class TextFormatsTest {
