@@ -29,4 +29,5 @@
 - **Fix.** `LocalizedDate` finds every interpretation of a text as a date, with the JDK's month names. A row is an error if one language gives it another result than the text order.
 - **Rejected.** Any word after a year as a month, which includes `2026-run-9`. One month per name: `listopad` is October in Croatian and November in Polish.
 - **Tests.** `inputs/times_still_taken_for_text`; `TextOrderTest` formats random dates in random locales.
-- **Cost and limits.** A process loads the names of all locales once, when it orders text that has a year or two short numbers and is no known time. Names that the JDK lacks, and years of other calendars than the Gregorian and the Buddhist, are text.
+- **Wrong guess.** That `Month.getDisplayName` has every form. Of 1,523 distinct formats, 10 gave a wrong row, mostly by an inflected name, as in Hebrew. With the names from whole dates, 3 remain: Dzongkha months that are numbers in Tibetan digits.
+- **Cost and limits.** A process loads the names of all locales once, when it orders text that has a year or two short numbers and is no known time. That took from 6 s to a minute on an overloaded machine, and about 15 MB of heap. Names that the JDK lacks, and years of other calendars than the Gregorian and the Buddhist, are text.

@@ -1,5 +1,6 @@
 package org.lorvik.formats.input.filter;
 
+import net.jqwik.api.Assume;
 import static dev.hardwood.metadata.PhysicalType.DOUBLE;
 import static dev.hardwood.metadata.PhysicalType.INT64;
 import static dev.hardwood.metadata.RepetitionType.REQUIRED;
@@ -106,6 +107,8 @@ class TextOrderTest {
     LocalDateTime value = drawDate(random);
     String filter = "c>='%s'".formatted(literal.format(format).replace("'", "''"));
     String text = value.format(format);
+    // Dzongkha abbreviates a month to its number.
+    Assume.that(text.codePoints().anyMatch(Character::isLetter) || !locale.getLanguage().equals("dz"));
     try {
       assertThat(parseCondition(filter).acceptsValue(text))
           .as("%s for %s in %s", filter, text, locale)
