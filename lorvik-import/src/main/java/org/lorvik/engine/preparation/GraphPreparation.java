@@ -119,7 +119,7 @@ public final class GraphPreparation implements StageRunner {
     } else if (finishedStage.getTaskCount() == 0) {
       next = JobPlanner.planFirstStage(firstPlanner);
       if (next instanceof NextStep.RunStage(var firstState)) {
-        pins.checkChangeLists(firstState);
+        pins.pinEmptyChangeLists(firstState);
       }
     } else {
       PreparationState state = loadState(context, finishedStage);

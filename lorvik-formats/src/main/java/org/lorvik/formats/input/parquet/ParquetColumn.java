@@ -13,6 +13,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
 import java.util.UUID;
@@ -119,9 +120,18 @@ final class ParquetColumn implements ColumnValues {
       case DOUBLE -> doubles = reader.getDoubles();
       default -> binaries = reader.getBinaryValues();
     }
+    boolean isOutermost = true;
     for (int layer = 0; layer < reader.getLayerCount(); layer++) {
       if (reader.getLayerKind(layer) == LayerKind.REPEATED) {
-        listOffsets = reader.getLayerOffsets(layer);
+        int[] offsets = reader.getLayerOffsets(layer);
+        // Nested lists are flattened.
+        listOffsets =
+            isOutermost
+                ? offsets
+                : Arrays.stream(listOffsets, 0, reader.getRecordCount() + 1)
+                    .map(index -> offsets[index])
+                    .toArray();
+        isOutermost = false;
       }
     }
   }
