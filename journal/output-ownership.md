@@ -19,6 +19,8 @@ Only the bold ones were built. The others were rejected by reasoning, not by mea
 | | Workers upload to the final keys | Saves the copy, but an import reads its own staged files |
 | | **Copy into multipart uploads, commit their ids, complete them** | 4 requests per file instead of 3, 32 at a time |
 
+A claimant also lists the output before it creates its claim, because [a claim beside files stays](bugs/restore-exposes-partial-output.md) as the mark of a partial output.
+
 A job costs three more Raft commits: the claim, the prepared moves and the publication's result. The result precedes the release, so a successor
 can tell a released claim from one that a user deleted.
 

@@ -20,6 +20,9 @@ import org.lorvik.storage.StorageExceptions;
  * the output, so of two concurrent claimants at least one sees the other. No name is reused, so a
  * delayed deletion never removes another claim.
  *
+ * <p>Unless its job has completed, a claim stays beside a partial output. Only storage shows that,
+ * because a restored log may lack the claim or the publication.
+ *
  * @param input may be a stored graph, whose layouts the job stages likewise. Empty if there is
  *     none.
  * @param storageLocation the cluster's storage, which tells it from its copies. If it is empty, the
@@ -40,7 +43,7 @@ public record OutputClaim(
    * Creates the claim of {@code term}, for a job that has no committed claim.
    *
    * @param publishedNames the files that release 0.1.0 may already have published for this job
-   * @return why the output is in use, in which case the claim is deleted again
+   * @return why the output is in use, in which case the claim is withdrawn
    */
   public Optional<String> acquireClaim(long term, Set<String> publishedNames) throws IOException {
     String name = getDirectoryName(term);
@@ -49,8 +52,16 @@ public record OutputClaim(
     if (conflict.isPresent()) {
       return conflict;
     }
-    FencedDirectories.createDirectory(storage, output + "/" + name);
     Predicate<String> isOwnName = child -> isOwnDirectory(child) || publishedNames.contains(child);
+    // A claim beside existing files would mark them as a partial output if this attempt failed.
+    if (isDirectory(storage, output)) {
+      conflict = OutputChecks.findConflict(storage, output, isOwnName);
+      if (conflict.isPresent()) {
+        withdrawClaim(term);
+        return conflict;
+      }
+    }
+    FencedDirectories.createDirectory(storage, output + "/" + name);
     // A job that claimed an ancestor meanwhile may have listed it before this claim existed.
     conflict = OutputChecks.findConflict(storage, output, isOwnName);
     if (conflict.isEmpty()) {
@@ -62,6 +73,7 @@ public record OutputClaim(
       conflict = OutputChecks.findConflict(storage, output, isOwnName);
     }
     if (conflict.isPresent()) {
+      // The conflict is newer than the first listing, so this job has not published it.
       FencedDirectories.deleteDirectory(storage, output + "/" + name);
     } else if (!input.isEmpty()) {
       createLayoutStagingDirectory(name);
@@ -69,13 +81,13 @@ public record OutputClaim(
     return conflict;
   }
 
-  /** Deletes the directories of a claim that can no longer be committed. */
+  /** Like {@link #abandonPublication}, for only the uncommitted claim of {@code term}. */
   public void withdrawClaim(long term) throws IOException {
     String name = getDirectoryName(term);
-    deleteDirectories(name::equals);
+    abandonClaims(name::equals);
   }
 
-  /** Deletes the job's claims of all terms, with their staged files. */
+  /** Deletes a completed job's claims of all terms, with their staged files. */
   public void releaseClaims() throws IOException {
     deleteDirectories(this::isOwnDirectory);
   }
@@ -88,9 +100,13 @@ public record OutputClaim(
    * @return whether the claim was released
    */
   public boolean abandonPublication() throws IOException {
+    return abandonClaims(this::isOwnDirectory);
+  }
+
+  private boolean abandonClaims(Predicate<String> isSelectedName) throws IOException {
     boolean hasClaim = false;
     for (FileStatus child : listChildren(storage, output)) {
-      if (isOwnDirectory(child.getName())
+      if (isSelectedName.test(child.getName())
           && FencedDirectories.hasMarker(storage, child.location())) {
         hasClaim = true;
         deleteStagedFiles(child.location());
@@ -98,10 +114,10 @@ public record OutputClaim(
     }
     // No move takes effect after that deletion.
     if (hasClaim && hasPartialOutput()) {
-      deleteLayoutStagingDirectories(this::isOwnDirectory);
+      deleteLayoutStagingDirectories(isSelectedName);
       return false;
     }
-    releaseClaims();
+    deleteDirectories(isSelectedName);
     return true;
   }
 
@@ -122,8 +138,11 @@ public record OutputClaim(
 
   private boolean hasPartialOutput() throws IOException {
     List<String> names = storage.listDirectory(output).stream().map(FileStatus::getName).toList();
+    // No job publishes a name with a leading dot.
     return !names.contains(JobLocations.SUCCESS_NAME)
-        && names.stream().anyMatch(name -> !name.startsWith(FencedDirectories.NAME_PREFIX));
+        && names.stream()
+            .anyMatch(
+                name -> !name.startsWith(FencedDirectories.NAME_PREFIX) && !name.startsWith("."));
   }
 
   private void deleteDirectories(Predicate<String> isSelectedName) throws IOException {

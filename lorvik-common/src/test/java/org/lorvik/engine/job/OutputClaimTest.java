@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.storage.FencedDirectories;
 import org.lorvik.storage.InMemoryStorage;
 
@@ -37,6 +39,27 @@ class OutputClaimTest {
     storage.deleteRecursively(OUTPUT + "/part-0");
     assertThat(claim.abandonPublication()).isTrue();
     assertThat(storage.listAllFiles()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void repeatedClaimKeepsClaimOfPartialOutput(long term) throws IOException {
+    storage.moveFiles(directory, OUTPUT, List.of("part-0"));
+
+    assertThat(claim.acquireClaim(term, Set.of()).orElseThrow()).contains("is not empty");
+    claim.withdrawClaim(term);
+
+    assertThat(storage.listAllFiles())
+        .filteredOn(location -> location.endsWith("/_owner"))
+        .containsExactly(FencedDirectories.getMarkerLocation(directory));
+  }
+
+  @Test
+  void hiddenFileKeepsNoClaim() throws IOException {
+    storage.writeFile(OUTPUT + "/.DS_Store", new byte[0]);
+
+    assertThat(claim.abandonPublication()).isTrue();
+    assertThat(storage.listAllFiles()).containsExactly(OUTPUT + "/.DS_Store");
   }
 
   @Test

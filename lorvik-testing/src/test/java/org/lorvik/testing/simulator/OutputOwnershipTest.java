@@ -251,6 +251,50 @@ class OutputOwnershipTest {
         .isEqualTo(hasOutage ? 0 : original.getLastStatus().getEdgeCount());
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false, FAILED", "false, true, CANCELLED", "true, true, CANCELLED"})
+  void restoredJobKeepsClaimOfPartialOutput(
+      boolean hasClaim, boolean isCancelled, JobState expectedState) throws IOException {
+    // Both simulations have the same seed, so their claims have the same name.
+    OutputOwnershipTest original = new OutputOwnershipTest();
+    original.submitJob();
+    original.runEventsUntil(() -> original.getJob().hasClaim());
+    String claim = OUTPUT + "/" + original.getJob().getClaim().getDirectoryName();
+    original.awaitEnd();
+    submitJob();
+    runEventsUntil(() -> getJob().hasClaim() == hasClaim);
+    FencedDirectories.createDirectory(files, claim);
+    files.writeFile(claim + "/part-00001", new byte[1]);
+    files.writeFile(OUTPUT + "/part-00000", new byte[1]);
+    if (isCancelled) {
+      var _ = getLeader().coordinator.cancelJob(getJob().getId());
+    }
+
+    assertThat(awaitEnd().getState()).isEqualTo(expectedState);
+    runEventsUntil(() -> cluster.queue.getTime() > 40 * SECOND);
+    assertThat(files.listAllFiles())
+        .filteredOn(location -> location.startsWith(OUTPUT))
+        .containsExactlyInAnyOrder(
+            OUTPUT + "/part-00000", FencedDirectories.getMarkerLocation(claim));
+  }
+
+  @Test
+  void createsNoClaimBesideExistingFiles() throws IOException {
+    files.writeFile(OUTPUT + "/part-00000", new byte[1]);
+    Set<String> locations = new HashSet<>();
+    cluster.storage.errorInjector =
+        _ -> {
+          locations.addAll(files.listAllFiles());
+          return Optional.empty();
+        };
+    submitJob();
+
+    assertThat(awaitEnd().getReason()).contains("is not empty");
+    assertThat(locations)
+        .filteredOn(location -> location.startsWith(OUTPUT))
+        .containsExactly(OUTPUT + "/part-00000");
+  }
+
   @Test
   void cancellationReleasesClaim() {
     submitJob();

@@ -59,10 +59,8 @@ public final class StorageSweeper {
     boolean hasS3Claim = job.hasClaim() && job.getSpec().getOutputLocation().startsWith("s3:");
     JobLocations locations = context.getJobLocations(job);
     OutputClaim claim = context.getOutputClaim(job);
-    boolean isAbandoned =
-        job.hasClaim()
-            && job.hasPublication()
-            && job.getPublicationResult().getState() != JobState.COMPLETED;
+    // A restored log may lack the claim and the publication of a job that has moved files.
+    boolean isAbandoned = job.getPublicationResult().getState() != JobState.COMPLETED;
     Map<String, String> tokens = isAbandoned ? job.getPublication().getMoveTokensMap() : Map.of();
     List<PreparedMove> moves = OutputPublisher.listMoves(tokens.keySet(), tokens);
     return () -> {
