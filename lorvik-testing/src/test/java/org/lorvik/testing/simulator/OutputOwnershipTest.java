@@ -278,6 +278,27 @@ class OutputOwnershipTest {
             OUTPUT + "/part-00000", FencedDirectories.getMarkerLocation(claim));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "part-00000, COMPLETED",
+    "notes, COMPLETED",
+    "part-00099, FAILED",
+    "_vertices, FAILED",
+    "_SUCCESS, FAILED"
+  })
+  void restoredJobDoesNotMixTwoPublications(String name, JobState expectedState)
+      throws IOException {
+    submitJob();
+    runEventsUntil(() -> getJob().hasClaim());
+    files.writeFile(OUTPUT + "/" + name, new byte[1]);
+
+    assertThat(awaitEnd().getState()).isEqualTo(expectedState);
+    boolean isReplaced = name.equals("part-00000");
+    assertThat(files.readFile(OUTPUT + "/" + name).length > 1).isEqualTo(isReplaced);
+    assertThat(files.getStatus(OUTPUT + "/part-00000").isPresent())
+        .isEqualTo(expectedState == JobState.COMPLETED);
+  }
+
   @Test
   void createsNoClaimBesideExistingFiles() throws IOException {
     files.writeFile(OUTPUT + "/part-00000", new byte[1]);

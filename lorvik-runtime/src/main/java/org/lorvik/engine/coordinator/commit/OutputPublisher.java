@@ -12,12 +12,14 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.lorvik.engine.coordinator.commit.ResumableFileAction.DirectoryAction;
 import org.lorvik.engine.coordinator.context.ActiveJob;
 import org.lorvik.engine.coordinator.context.LeaderContext;
 import org.lorvik.engine.coordinator.failover.JobFailureHandler;
 import org.lorvik.engine.coordinator.metadata.JobError;
+import org.lorvik.engine.job.JobFailedException;
 import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.PublishedFiles;
 import org.lorvik.engine.proto.Command;
@@ -29,6 +31,7 @@ import org.lorvik.engine.proto.PreparedPublication;
 import org.lorvik.engine.proto.StagedDirectory;
 import org.lorvik.engine.proto.StateChanged;
 import org.lorvik.storage.CorruptFileException;
+import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.PreparedMove;
 import org.lorvik.storage.Storage;
 
@@ -40,6 +43,8 @@ import org.lorvik.storage.Storage;
 public final class OutputPublisher {
   private static final String FAILURE_PREFIX = "cannot publish the output: ";
   private static final int MAX_MOVE_ATTEMPT_COUNT = 2;
+  // Readers find these files by their names, and a stored graph's files only by its manifest.
+  private static final Pattern ROW_FILE_NAME = Pattern.compile("part-.*|_vertices");
 
   private final ActiveJob job;
   private final LeaderContext context;
@@ -156,6 +161,7 @@ public final class OutputPublisher {
 
   private PreparedPublication prepareMoves() throws IOException {
     checkClaim();
+    checkEarlierPublication();
     storage.writeMarker(
         stagingDirectory + "/" + JobLocations.SUCCESS_NAME,
         SuccessFile.forJob(context, job.getReplicated()).identity());
@@ -171,6 +177,26 @@ public final class OutputPublisher {
         .putAllMoveTokens(tokens)
         .setSuccessFileIdentity(readSuccessIdentity(stagingDirectory))
         .build();
+  }
+
+  /**
+   * Throws JobFailedException if this job's files would mix with those that it published before its
+   * log was restored. Those cannot be deleted, because a deletion is not fenced.
+   */
+  private void checkEarlierPublication() throws IOException {
+    Set<String> stagedNames = listFileNames(manifest);
+    for (FileStatus file : storage.listDirectory(output)) {
+      String name = file.getName();
+      boolean isConflict =
+          name.equals(JobLocations.SUCCESS_NAME)
+              ? !PublishedFiles.findDefects(storage, output, manifest.getDirectoriesList())
+                  .isEmpty()
+              : ROW_FILE_NAME.matcher(name).matches() && !stagedNames.contains(name);
+      if (isConflict) {
+        throw new JobFailedException(
+            "output %s contains %s from a publication with other files".formatted(output, name));
+      }
+    }
   }
 
   /** Moves all files but {@code _SUCCESS}, and returns their digest. */
