@@ -251,6 +251,71 @@ class OutputOwnershipTest {
         .isEqualTo(hasOutage ? 0 : original.getLastStatus().getEdgeCount());
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false, FAILED", "false, true, CANCELLED", "true, true, CANCELLED"})
+  void restoredJobKeepsClaimOfPartialOutput(
+      boolean hasClaim, boolean isCancelled, JobState expectedState) throws IOException {
+    // Both simulations have the same seed, so their claims have the same name.
+    OutputOwnershipTest original = new OutputOwnershipTest();
+    original.submitJob();
+    original.runEventsUntil(() -> original.getJob().hasClaim());
+    String claim = OUTPUT + "/" + original.getJob().getClaim().getDirectoryName();
+    original.awaitEnd();
+    submitJob();
+    runEventsUntil(() -> getJob().hasClaim() == hasClaim);
+    FencedDirectories.createDirectory(files, claim);
+    files.writeFile(claim + "/part-00001", new byte[1]);
+    files.writeFile(OUTPUT + "/part-00000", new byte[1]);
+    if (isCancelled) {
+      var _ = getLeader().coordinator.cancelJob(getJob().getId());
+    }
+
+    assertThat(awaitEnd().getState()).isEqualTo(expectedState);
+    runEventsUntil(() -> cluster.queue.getTime() > 40 * SECOND);
+    assertThat(files.listAllFiles())
+        .filteredOn(location -> location.startsWith(OUTPUT))
+        .containsExactlyInAnyOrder(
+            OUTPUT + "/part-00000", FencedDirectories.getMarkerLocation(claim));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "part-00000, COMPLETED",
+    "notes, COMPLETED",
+    "part-00099, FAILED",
+    "_vertices, FAILED",
+    "_SUCCESS, FAILED"
+  })
+  void restoredJobDoesNotMixTwoPublications(String name, JobState expectedState)
+      throws IOException {
+    submitJob();
+    runEventsUntil(() -> getJob().hasClaim());
+    files.writeFile(OUTPUT + "/" + name, new byte[1]);
+
+    assertThat(awaitEnd().getState()).isEqualTo(expectedState);
+    boolean isReplaced = name.equals("part-00000");
+    assertThat(files.readFile(OUTPUT + "/" + name).length > 1).isEqualTo(isReplaced);
+    assertThat(files.getStatus(OUTPUT + "/part-00000").isPresent())
+        .isEqualTo(expectedState == JobState.COMPLETED);
+  }
+
+  @Test
+  void createsNoClaimBesideExistingFiles() throws IOException {
+    files.writeFile(OUTPUT + "/part-00000", new byte[1]);
+    Set<String> locations = new HashSet<>();
+    cluster.storage.errorInjector =
+        _ -> {
+          locations.addAll(files.listAllFiles());
+          return Optional.empty();
+        };
+    submitJob();
+
+    assertThat(awaitEnd().getReason()).contains("is not empty");
+    assertThat(locations)
+        .filteredOn(location -> location.startsWith(OUTPUT))
+        .containsExactly(OUTPUT + "/part-00000");
+  }
+
   @Test
   void cancellationReleasesClaim() {
     submitJob();
@@ -277,6 +342,24 @@ class OutputOwnershipTest {
     }
     assertThat(files.listDirectory(OUTPUT)).isNotEmpty();
     runEventsUntil(() -> files.listDirectory(OUTPUT).isEmpty());
+  }
+
+  @Test
+  void resubmittedJobDeletesClaimOfEndedJob() throws IOException {
+    submitJob();
+    runEventsUntil(() -> getJob().hasClaim());
+    String claim = OUTPUT + "/" + getJob().getClaim().getDirectoryName();
+    var _ = getLeader().coordinator.cancelJob(getJob().getId());
+    awaitEnd();
+    // This claim stays if the cleanup fails. No sweep is due before the next job's attempts.
+    runEventsUntil(() -> cluster.queue.getTime() > 32 * SECOND);
+    FencedDirectories.createDirectory(files, claim);
+
+    runEventsUntil(getLeader().coordinator.submitJob(getJob().getSpec())::isDone);
+    runEventsUntil(() -> ObservedJob.isTerminal(getLastStatus().getState()));
+
+    assertThat(getLastStatus().getId()).isNotEqualTo(getJob().getId());
+    assertThat(getLastStatus().getState()).isEqualTo(JobState.COMPLETED);
   }
 
   @Test

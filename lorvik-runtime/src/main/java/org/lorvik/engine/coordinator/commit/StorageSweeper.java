@@ -17,6 +17,8 @@ import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.OutputClaim;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.FencedDirectories;
+import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.PreparedMove;
 import org.lorvik.storage.Storage;
 
@@ -60,10 +62,8 @@ public final class StorageSweeper {
     boolean hasS3Claim = hasS3Claim(job);
     JobLocations locations = context.getJobLocations(job);
     OutputClaim claim = context.getOutputClaim(job);
-    boolean isAbandoned =
-        job.hasClaim()
-            && job.hasPublication()
-            && job.getPublicationResult().getState() != JobState.COMPLETED;
+    // A restored log may lack the claim and the publication of a job that has moved files.
+    boolean isAbandoned = job.getPublicationResult().getState() != JobState.COMPLETED;
     Map<String, String> tokens = isAbandoned ? job.getPublication().getMoveTokensMap() : Map.of();
     List<PreparedMove> moves = OutputPublisher.listMoves(tokens.keySet(), tokens);
     return () -> {
@@ -87,6 +87,30 @@ public final class StorageSweeper {
         }
       } finally {
         storage.deleteRecursively(locations.jobDirectory());
+      }
+      return true;
+    };
+  }
+
+  /** Returns the work that sweeps each ended job that still has a claim in {@code output}. */
+  static Callable<Boolean> prepareOutputCleanup(
+      LeaderContext context, ClusterState cluster, String output) {
+    record Deletion(OutputClaim claim, Callable<Boolean> work) {}
+    Storage storage = context.getStorage();
+    List<Deletion> deletions =
+        cluster.getJobs().stream()
+            .filter(job -> job.hasEnded() && job.getSpec().getOutputLocation().equals(output))
+            .map(job -> new Deletion(context.getOutputClaim(job), prepareDeletion(context, job)))
+            .toList();
+    return () -> {
+      List<FileStatus> claims =
+          deletions.isEmpty()
+              ? List.of()
+              : storage.listByPrefix(output, FencedDirectories.NAME_PREFIX);
+      for (Deletion deletion : deletions) {
+        if (claims.stream().map(FileStatus::getName).anyMatch(deletion.claim()::isOwnDirectory)) {
+          deletion.work().call();
+        }
       }
       return true;
     };
