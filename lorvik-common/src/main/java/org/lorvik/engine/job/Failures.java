@@ -91,7 +91,7 @@ public final class Failures {
   public static boolean shouldRetry(Failure failure, int attemptCount) {
     return switch (failure.getKind()) {
       case STORAGE_UNAVAILABLE -> true;
-      case DAMAGED_FILE, DAMAGED_CHECKPOINT -> attemptCount < DAMAGE_ATTEMPT_COUNT;
+      case DAMAGED_FILE, DAMAGED_CHECKPOINT, UNUSABLE_SAVE -> attemptCount < DAMAGE_ATTEMPT_COUNT;
       default -> false;
     };
   }

@@ -125,13 +125,13 @@ public final class ShardExchange implements AutoCloseable {
     exchanges.forEach(
         exchange -> exchange.encodeOutboxes(partitions, delivery.denseChannels(), null));
     return sendTransfers(
-        delivery, (slots, transfers) -> slots.replaySlots(segment, delivery, transfers));
+        delivery, (slots, transfers) -> slots.replaySlots(List.of(segment), delivery, transfers));
   }
 
-  /** Sends an earlier superstep's outboxes from the log. */
-  public void replayOutboxes(Delivery delivery, LogSegment segment) {
-    streams.forEach(stream -> stream.restoreMessages(segment));
-    sendTransfers(delivery, (slots, transfers) -> slots.replaySlots(segment, delivery, transfers));
+  /** Sends the outboxes in the last of {@code segments}. See {@link SlotExchange#replaySlots}. */
+  public void replayOutboxes(Delivery delivery, List<LogSegment> segments) {
+    streams.forEach(stream -> stream.restoreMessages(segments.getLast()));
+    sendTransfers(delivery, (slots, transfers) -> slots.replaySlots(segments, delivery, transfers));
   }
 
   /**

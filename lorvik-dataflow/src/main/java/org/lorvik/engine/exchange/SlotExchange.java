@@ -27,8 +27,11 @@ public interface SlotExchange {
   /** Prepares to send and log the slots of outboxes that are still unfilled. */
   SlotExport createExport(ExportRequest request, TransferSender transfers);
 
-  /** Sends the slots in {@code segment}, if the channel is dense. */
-  void replaySlots(LogSegment segment, Delivery delivery, TransferSender transfers);
+  /**
+   * Sends the slots in the last of {@code segments}, if the channel is dense. With the earlier
+   * segments, it sends whole values.
+   */
+  void replaySlots(List<LogSegment> segments, Delivery delivery, TransferSender transfers);
 
   /** Makes the next export hold whole values. */
   void clearExportHistory();

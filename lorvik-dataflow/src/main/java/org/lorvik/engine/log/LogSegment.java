@@ -52,6 +52,19 @@ public final class LogSegment {
     entries.put(key, new Entry(content));
   }
 
+  public int getSuperstep() {
+    return superstep;
+  }
+
+  /** Returns the keys in ascending order. */
+  public List<Long> listKeys() {
+    return List.copyOf(entries.keySet());
+  }
+
+  public long getEntrySize(long key) {
+    return Objects.requireNonNull(entries.get(key)).size;
+  }
+
   public boolean hasEntry(long key) {
     return entries.containsKey(key);
   }

@@ -1,5 +1,6 @@
 package org.lorvik.engine.log;
 
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -22,6 +23,11 @@ public final class MessageLog {
   public LogSegment getSegment(int superstep) {
     return Objects.requireNonNull(
         segments.get(superstep), () -> "shard " + shard + " has no log of superstep " + superstep);
+  }
+
+  /** Returns the segments up to and including {@code lastSuperstep}, in order. */
+  public List<LogSegment> listSegments(int lastSuperstep) {
+    return List.copyOf(segments.headMap(lastSuperstep, true).values());
   }
 
   /** Appends an empty segment. */

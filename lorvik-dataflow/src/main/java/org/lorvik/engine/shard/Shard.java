@@ -20,6 +20,8 @@ import org.lorvik.engine.exchange.IndexLookup;
 import org.lorvik.engine.exchange.PayloadSink;
 import org.lorvik.engine.exchange.ShardExchange;
 import org.lorvik.engine.graph.PartitionRange;
+import org.lorvik.engine.log.LogSegment;
+import org.lorvik.engine.log.MessageLog;
 import org.lorvik.engine.memory.OptionalAllocations;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
@@ -85,6 +87,30 @@ final class Shard implements AutoCloseable {
                         .setDigest(digest)
                         .setHasOutbox(true)
                         .build()));
+  }
+
+  /** Takes the log and the reports of the saved shard whose states this shard has. */
+  void inheritSavedLog(MessageLog log, List<ShardReport> savedReports) {
+    sender.getLog().takeSegments(log);
+    sender.getLog().listSegments(completedSuperstep).forEach(context.logSink::appendSegment);
+    for (ShardReport report : savedReports) {
+      reports.put(
+          report.getSuperstep(),
+          report.toBuilder()
+              .setShard(assignment.getId())
+              .clearComputeCounts()
+              .addComputeCounts(0)
+              .build());
+    }
+  }
+
+  /** Returns the segments before the current outboxes, which are part of the states. */
+  List<LogSegment> listEarlierSegments() {
+    return sender.getLog().listSegments(completedSuperstep - 1);
+  }
+
+  ShardAssignment getAssignment() {
+    return assignment;
   }
 
   /** Becomes a new shard with the same range, without loading the topology again. */
@@ -193,6 +219,14 @@ final class Shard implements AutoCloseable {
   void prepareCheckpoint(int superstep) {
     checkSuperstep(superstep);
     sender.prepareCheckpoint(superstep);
+  }
+
+  void prepareKeyframe(int superstep) {
+    if (getStateSuperstep() == superstep) {
+      prepareCheckpoint(superstep);
+    } else {
+      sender.prepareReplayedKeyframe(superstep);
+    }
   }
 
   ShardSnapshot takeSnapshot(int baseSuperstep, boolean hasCopy) {

@@ -1,5 +1,6 @@
 package org.lorvik.engine.shard;
 
+import java.util.List;
 import org.lorvik.engine.compute.Partition;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.ExportPipeline;
@@ -20,6 +21,7 @@ final class ShardSender implements AutoCloseable {
   // Until then, the exchange may hold the values of an abandoned pre-copy or of a rolled back
   // shard.
   private boolean ownsExportHistory;
+  private int replayedKeyframeSuperstep = -1;
   private long networkBytes;
   private long logBytes;
 
@@ -45,7 +47,19 @@ final class ShardSender implements AutoCloseable {
   }
 
   void replayOutboxes(int superstep, Delivery delivery) {
-    exchange.replayOutboxes(delivery, log.getSegment(superstep));
+    LogSegment segment = log.getSegment(superstep);
+    exchange.replayOutboxes(
+        delivery,
+        superstep == replayedKeyframeSuperstep ? log.listSegments(superstep) : List.of(segment));
+  }
+
+  /** Makes the replay of {@code superstep} hold whole values, whatever its segment holds. */
+  void prepareReplayedKeyframe(int superstep) {
+    replayedKeyframeSuperstep = superstep;
+  }
+
+  MessageLog getLog() {
+    return log;
   }
 
   /** Sends the current outboxes, which are those of {@code superstep}. */

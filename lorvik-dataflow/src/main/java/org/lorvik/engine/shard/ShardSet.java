@@ -27,6 +27,7 @@ import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.Handover;
+import org.lorvik.engine.proto.SavedShard;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.WriteOutput;
@@ -40,6 +41,7 @@ public final class ShardSet implements AutoCloseable {
   private final Map<Integer, Shard> shards = new LinkedHashMap<>();
   private final ShardSupersteps supersteps = new ShardSupersteps(shards);
   private final FutureShards futureShards;
+  private final ShardSaves saves;
   private volatile IntPredicate isAnnounced = _ -> true;
   private final Map<ShardAssignment, ShardLoad> preloads = new HashMap<>();
   private Map<Integer, ShardLoad> backgroundLoads = Map.of();
@@ -52,6 +54,11 @@ public final class ShardSet implements AutoCloseable {
   public ShardSet(ShardResources resources) {
     this.resources = resources;
     this.futureShards = new FutureShards(shards, resources);
+    this.saves = new ShardSaves(shards, supersteps, resources);
+  }
+
+  public ShardSaves getSaves() {
+    return saves;
   }
 
   public ShardSupersteps getSupersteps() {
@@ -196,7 +203,13 @@ public final class ShardSet implements AutoCloseable {
     if (handedOverStates.isEmpty()) {
       futureShards.dropHistories();
     }
-    dropOtherShards(ownShards, handedOverStates.keySet(), checkpoint, reusable);
+    Map<Integer, StateSource> ownStates = new HashMap<>(handedOverStates);
+    Map<Integer, SavedShard> savesById = new HashMap<>();
+    for (SavedShard save : configuration.getSavedShardsList()) {
+      savesById.put(save.getShard().getId(), save);
+      ownStates.put(save.getShard().getId(), saves.openStates(save));
+    }
+    dropOtherShards(ownShards, ownStates.keySet(), checkpoint, reusable);
     if (configuration.hasCheckpoint()) {
       releaseLog(configuration.getCheckpoint().getSuperstep());
     }
@@ -207,7 +220,7 @@ public final class ShardSet implements AutoCloseable {
         preloads
             .computeIfAbsent(
                 assignment, _ -> new ShardLoad(current, assignment, () -> !isAnnounced.test(id)))
-            .takePartitions(reusable, handedOverStates.getOrDefault(id, checkpoint));
+            .takePartitions(reusable, ownStates.getOrDefault(id, checkpoint));
       }
     }
     for (ShardAssignment assignment : ownShards) {
@@ -215,8 +228,11 @@ public final class ShardSet implements AutoCloseable {
       if (backgroundLoads.containsKey(assignment.getId())) {
         getBackgroundLoad(assignment.getId()).buildExchange();
       } else if (load != null) {
+        SavedShard save = savesById.get(assignment.getId());
         Shard shard =
-            load.finishShard(handedOverStates.getOrDefault(assignment.getId(), checkpoint));
+            save == null
+                ? load.finishShard(ownStates.getOrDefault(assignment.getId(), checkpoint))
+                : saves.resumeShard(load, save);
         shards.put(assignment.getId(), shard);
         preloads.remove(assignment);
         if (handedOverStates.containsKey(assignment.getId())) {

@@ -61,16 +61,12 @@ public final class ShardSupersteps {
         });
   }
 
-  /**
-   * Makes a shard deliver whole values for {@code superstep}. It has logged those if it is further.
-   */
+  /** Makes a shard deliver whole values for {@code superstep}. */
   public void prepareKeyframe(int shardId, int superstep) {
     runIrreversible(
         Set.of(shardId),
         () -> {
-          if (getShard(shardId).getStateSuperstep() == superstep) {
-            getShard(shardId).prepareCheckpoint(superstep);
-          }
+          getShard(shardId).prepareKeyframe(superstep);
           return true;
         });
   }

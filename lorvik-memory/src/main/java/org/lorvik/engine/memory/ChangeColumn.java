@@ -25,6 +25,13 @@ public record ChangeColumn(long address, int count) {
     }
   }
 
+  /** Adds the changes to the int64 array {@code values}. */
+  public void applyChanges(long values) {
+    for (int index = findChange(0); index < count; index = findChange(index + 1)) {
+      setLong(values, index, getLong(values, index) + getDifference(index));
+    }
+  }
+
   void addChange(int index, long difference) {
     setLong(address, index, difference);
     setLong(getBitmap(), index >>> 6, getLong(getBitmap(), index >>> 6) | 1L << index);

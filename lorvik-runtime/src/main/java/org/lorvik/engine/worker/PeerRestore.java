@@ -13,6 +13,7 @@ import org.lorvik.engine.checkpoint.PeerStates;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.memory.BufferManager;
+import org.lorvik.engine.proto.Configure;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.PeerCheckpoint;
 import org.lorvik.engine.proto.PeerCopy;
@@ -42,6 +43,7 @@ final class PeerRestore {
   private final Runnable onProgress;
   private final EpochPeers peers;
   private final EpochSteps steps;
+  private final Configure configuration;
   private final PeerCheckpoint checkpoint;
   // In the order of the chain.
   private final Map<CopyKey, PeerCopyReader> readersByCopy = new LinkedHashMap<>();
@@ -56,7 +58,7 @@ final class PeerRestore {
       Runnable onProgress,
       EpochPeers peers,
       EpochSteps steps,
-      PeerCheckpoint checkpoint) {
+      Configure configuration) {
     this.channel = channel;
     this.bufferManager = bufferManager;
     this.shardSet = shardSet;
@@ -64,7 +66,8 @@ final class PeerRestore {
     this.onProgress = onProgress;
     this.peers = peers;
     this.steps = steps;
-    this.checkpoint = checkpoint;
+    this.configuration = configuration;
+    this.checkpoint = configuration.getPeerCheckpoint();
   }
 
   /**
@@ -83,7 +86,7 @@ final class PeerRestore {
     state = State.FETCHING;
     BitSet partitions = new BitSet();
     for (ShardAssignment shard : peers.getOwnShards()) {
-      if (!shardSet.isLoaded(shard.getId())) {
+      if (!shardSet.isLoaded(shard.getId()) && !WorkerEpoch.isResumed(shard, configuration)) {
         partitions.set(shard.getFirstPartition(), PartitionRange.of(shard).end());
       }
     }

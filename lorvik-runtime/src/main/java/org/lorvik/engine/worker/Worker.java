@@ -206,6 +206,7 @@ public final class Worker implements WorkerEvents {
     if (message.hasRunTask()
         || message.hasResumeTasks()
         || message.hasConfigure()
+        || message.hasSaveShards()
         || message.hasPreload()) {
       WorkerJob previous = jobs.findActiveJob();
       if (previous == null || previous.getJobNumber() != message.getJobNumber()) {

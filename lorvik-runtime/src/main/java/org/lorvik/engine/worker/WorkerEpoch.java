@@ -21,12 +21,15 @@ import org.lorvik.engine.proto.EndPeerCheckpoint;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.Progress;
 import org.lorvik.engine.proto.RunSuperstep;
+import org.lorvik.engine.proto.SavedShard;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 import org.lorvik.engine.proto.SuperstepRecord;
 import org.lorvik.engine.proto.WorkerMessage;
 import org.lorvik.engine.protocol.Frame;
+import org.lorvik.engine.protocol.ProductVersion;
 import org.lorvik.engine.shard.ShardLoad;
+import org.lorvik.engine.shard.ShardSaves;
 import org.lorvik.engine.shard.ShardSet;
 import org.lorvik.storage.Storage;
 import org.slf4j.Logger;
@@ -149,11 +152,17 @@ final class WorkerEpoch {
             job.onProgress(),
             peers,
             steps,
-            configuration.getPeerCheckpoint());
+            configuration);
     copyHolder.releaseCheckpoints(
         Integer.MAX_VALUE, PeerChains.listSupersteps(configuration.getPeerCheckpoint()));
     this.subscriptionRound =
         peers.planRound(Frame.SUBSCRIPTION_ROUND, peers.getShards(), peers.getShards());
+  }
+
+  /** Returns whether {@code shard} starts from a save. */
+  static boolean isResumed(ShardAssignment shard, Configure configuration) {
+    return configuration.getSavedShardsList().stream()
+        .anyMatch(save -> save.getShard().getId() == shard.getId());
   }
 
   long getNumber() {
@@ -178,6 +187,7 @@ final class WorkerEpoch {
     Map<Integer, Integer> startedSupersteps = new HashMap<>();
     steps.runStep(
         () -> {
+          configuration.getSavedShardsList().forEach(WorkerEpoch::checkVersion);
           job.shardSet().setPeerStates(peerStates);
           List<ShardReport> reports =
               job.shardSet().configureShards(configuration, peers.getOwnShards(), loads);
@@ -195,6 +205,14 @@ final class WorkerEpoch {
           phase = new Subscribing(new ArrayList<>(reports));
           suspended.getSupersteps().putAll(startedSupersteps);
         });
+  }
+
+  private static void checkVersion(SavedShard save) {
+    if (!save.getProductVersion().equals(ProductVersion.CURRENT)) {
+      String cause = "the save has the product version " + save.getProductVersion();
+      throw Failures.reclassifyFailure(
+          ShardSaves.describeUnusableSave(save, cause), Failure.Kind.UNUSABLE_SAVE);
+    }
   }
 
   void enqueueCommand(CoordinatorMessage command) {

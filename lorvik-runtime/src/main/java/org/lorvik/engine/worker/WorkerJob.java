@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.checkpoint.PeerBlockStore;
 import org.lorvik.engine.job.DiskFullException;
@@ -18,8 +19,12 @@ import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.CoordinatorMessage;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.RunSuperstep;
+import org.lorvik.engine.proto.SaveShards;
 import org.lorvik.engine.proto.ShardAssignment;
+import org.lorvik.engine.proto.ShardsSaved;
 import org.lorvik.engine.proto.SuperstepRecord;
+import org.lorvik.engine.proto.WorkerMessage;
+import org.lorvik.engine.protocol.ProductVersion;
 import org.lorvik.engine.protocol.Scheduler;
 import org.lorvik.engine.shard.ShardResources;
 import org.lorvik.engine.shard.ShardSet;
@@ -170,6 +175,8 @@ final class WorkerJob {
       if (epoch != null && message.getEpoch() == epoch.getNumber()) {
         dropAbandonedShards(Set.copyOf(message.getDropShards().getShardIdsList()));
       }
+    } else if (message.hasSaveShards()) {
+      saveShards(message.getSaveShards());
     } else if (message.hasPrepareMove()) {
       move.startSubscriptions(message.getEpoch(), message.getPrepareMove());
     } else if (message.hasCopyStates()) {
@@ -341,6 +348,7 @@ final class WorkerJob {
       if (!oldShards.contains(shard)
           && !preloader.transferPreload(shard)
           && loadsInBackground
+          && !WorkerEpoch.isResumed(shard, message.getConfigure())
           && !message.getConfigure().getHandover().getShardIdsList().contains(shard.getId())) {
         loader.startLoad(shard, message.getConfigure());
       }
@@ -351,6 +359,25 @@ final class WorkerJob {
     executor.suspendSuperstep();
     fence.openEpoch(message.getEpoch(), newEpoch.getPeers()::isFromOwner, newEpoch::receiveFrame);
     newEpoch.advanceCommands();
+  }
+
+  private void saveShards(SaveShards request) {
+    move.cancelRounds();
+    closeEpoch();
+    Consumer<ShardsSaved.Builder> sendResult =
+        result ->
+            channel.sendMessage(
+                WorkerMessage.newBuilder()
+                    .setShardsSaved(
+                        result
+                            .setDirectory(request.getDirectory())
+                            .addAllUncommittedRecords(uncommittedRecords.values())));
+    executor.runStep(
+        () -> shards.getSaves().saveShards(request, ProductVersion.CURRENT, () -> openEpoch >= 0),
+        sendResult,
+        throwable ->
+            sendResult.accept(
+                ShardsSaved.newBuilder().setFailure(Failures.classifyFailure(throwable))));
   }
 
   private WorkerEpoch.JobScope createJobScope() {

@@ -68,6 +68,9 @@ final class Cluster {
    */
   final Set<Long> fullDiskMembers = new HashSet<>();
 
+  /** The incarnations that a leader has asked to save their shards. */
+  final Set<Long> savingMembers = new HashSet<>();
+
   /** Whether the jobs are submitted in their order, instead of at random times. */
   boolean submitsInOrder;
 
@@ -305,6 +308,19 @@ final class Cluster {
   /** Returns the worker whose background work is running. */
   WorkerNode getComputingWorker() {
     return workers.stream().filter(worker -> worker.process.isWorking()).findAny().orElseThrow();
+  }
+
+  /** Returns whether nothing but its links to other workers has ever hindered {@code worker}. */
+  boolean canSaveShards(WorkerNode worker) {
+    return worker.process.isAlive()
+        && !worker.hasFailedSave
+        && !worker.hasHadFullDisk
+        && !worker.process.wasPausedAfter(0)
+        && maxSlowWorkDuration == 0
+        && getEventCount(Fault.SLOW_EXECUTOR.name()) == 0
+        && getEventCount(Fault.KILL_WAVE.name()) == 0
+        && coordinators.stream()
+            .noneMatch(member -> links.wasFaultyAfter(worker.host, member.host, 0));
   }
 
   long createConnectionId() {

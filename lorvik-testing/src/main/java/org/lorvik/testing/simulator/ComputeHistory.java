@@ -27,12 +27,19 @@ import org.lorvik.engine.proto.Command;
 import org.lorvik.engine.proto.JobStatus;
 import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.RecoveryStrategy;
+import org.lorvik.engine.proto.RemoveWorker;
+import org.lorvik.engine.proto.SavedShard;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.StartEpoch;
 
 /** Checks one job's calls of computeVertex against the committed commands and the reference run. */
 final class ComputeHistory {
   private static final String INJECTED_FAILURE = "injected failure";
+
+  // Owns the calls whose results must be in storage, and is never lost.
+  private static final long STORAGE_INCARNATION = 0;
+  // No worker has an even incarnation.
+  private static final long LOST_INCARNATION = 2;
 
   /** {@code rollbackEpoch} is the last permitted rollback of every partition before the call. */
   private record Execution(
@@ -55,6 +62,8 @@ final class ComputeHistory {
   private final Map<ShardAssignment, Integer> lastEarlierRecords = new HashMap<>();
   // The epoch in which a live worker lost a shard that it had not yet recovered.
   private final Map<ShardAssignment, Long> revocationEpochs = new HashMap<>();
+  // The ranges of the saved shards that no epoch has placed yet.
+  private final Set<PartitionRange> savedRanges = new HashSet<>();
   private final Map<Long, Integer> partitionsById = new HashMap<>();
   private final TreeSet<Long> rollbackEpochs = new TreeSet<>(List.of(0L));
   private final TreeMap<Long, List<ShardAssignment>> replayShardsByEpoch =
@@ -170,10 +179,21 @@ final class ComputeHistory {
     } else if (command.hasStartEpoch()) {
       observeEpoch(command.getStartEpoch());
     } else if (command.hasRemoveWorker()) {
-      shards.stream().filter(this::isLost).forEach(evictedShards::add);
+      if (mustHaveSaved(command.getRemoveWorker())) {
+        transferCallsToStorage(command.getRemoveWorker().getIncarnation());
+      }
+      shards.stream()
+          .filter(shard -> isLost(shard) && !savedRanges.contains(PartitionRange.of(shard)))
+          .forEach(evictedShards::add);
       evictedShards.forEach(this::markRecovering);
+    } else if (command.hasResetWorker()
+        && cluster.savingMembers.contains(command.getResetWorker())
+        && !command.getResetCause().startsWith("not enough memory")) {
+      observeSave(command);
     } else if (command.hasResetWorker()) {
       observeReset(command.getResetWorker());
+    } else if (command.hasDiscardSavedShard()) {
+      observeDiscardedSave(command.getDiscardSavedShard());
     }
   }
 
@@ -200,7 +220,10 @@ final class ComputeHistory {
               _ -> new ArrayList<>());
       allCallers.add(new Caller(worker.incarnation, worker.process.workEpoch));
       allCallers.removeIf(
-          caller -> !cluster.members.contains(caller.incarnation()) || isRevoked(caller, vertexId));
+          caller ->
+              caller.incarnation() != STORAGE_INCARNATION
+                  && (!cluster.members.contains(caller.incarnation())
+                      || isRevoked(caller, vertexId)));
       if (allCallers.size() > 1) {
         violation =
             new Violation(
@@ -254,6 +277,102 @@ final class ComputeHistory {
             });
       }
     }
+  }
+
+  /** A released worker has saved its state. So has a partitioned one, unless it has had a fault. */
+  private boolean mustHaveSaved(RemoveWorker removal) {
+    return removal.getCause().equals("the worker was stopped")
+        || (removal.getCause().contains("exchange frames")
+            && cluster.workers.stream()
+                .filter(worker -> worker.incarnation == removal.getIncarnation())
+                .anyMatch(cluster::canSaveShards));
+  }
+
+  /** Forbids the repetition of the calls that the healthy shards of {@code incarnation} made. */
+  private void transferCallsToStorage(long incarnation) {
+    shards.stream()
+        .filter(shard -> shard.getIncarnation() == incarnation && !adoptedShards.contains(shard))
+        .forEach(shard -> replaceCaller(shard, incarnation, STORAGE_INCARNATION));
+  }
+
+  private void replaceCaller(ShardAssignment shard, long oldIncarnation, long newIncarnation) {
+    Caller replacement = new Caller(newIncarnation, cluster.log.getLastEpoch());
+    callers.forEach(
+        (execution, allCallers) -> {
+          long vertexId = execution.call().vertexId();
+          if (execution.replayShardId().isEmpty()
+              && PartitionRange.of(shard).containsPartition(findPartition(vertexId))) {
+            allCallers.replaceAll(
+                caller ->
+                    caller.incarnation() == oldIncarnation && !isRevoked(caller, vertexId)
+                        ? replacement
+                        : caller);
+          }
+        });
+  }
+
+  /** Only the shards that the worker was recovering may compute again. */
+  private void observeSave(Command command) {
+    long incarnation = command.getResetWorker();
+    transferCallsToStorage(incarnation);
+    for (SavedShard save : command.getSavedShardsList()) {
+      cluster.countEvent("saved shard");
+      savedRanges.add(PartitionRange.of(save.getShard()));
+    }
+    shards.stream()
+        .filter(shard -> shard.getIncarnation() == incarnation)
+        .forEach(this::clearOwner);
+  }
+
+  private void observeDiscardedSave(int shardId) {
+    cluster.countEvent("discarded save");
+    ShardAssignment shard =
+        shards.stream().filter(each -> each.getId() == shardId).findFirst().orElseThrow();
+    checkThat(
+        cluster.storage.hasDamagedFile()
+            || mayLackMemory(shard.getIncarnation())
+            || cluster.exhaustedMembers.contains(shard.getIncarnation()),
+        Invariant.CONFINED_RECOVERY,
+        () -> "the intact save of shard " + shardId + " was discarded");
+    clearOwner(shard);
+  }
+
+  private void clearOwner(ShardAssignment shard) {
+    if (!savedRanges.contains(PartitionRange.of(shard))) {
+      markRecovering(shard);
+    }
+    revocationEpochs.put(shard, cluster.log.getLastEpoch() + 1);
+    shards =
+        shards.stream()
+            .map(each -> each.equals(shard) ? each.toBuilder().clearIncarnation().build() : each)
+            .toList();
+  }
+
+  /** Returns the shards that {@code start} resumes. Only scarce memory may split a saved one. */
+  private List<ShardAssignment> resumeSavedShards(StartEpoch start, boolean mayRollBack) {
+    List<ShardAssignment> resumedShards =
+        start.getShardsList().stream()
+            .filter(shard -> !mayRollBack && savedRanges.contains(PartitionRange.of(shard)))
+            .toList();
+    for (ShardAssignment shard : resumedShards) {
+      cluster.countEvent("resumed shard");
+      savedRanges.remove(PartitionRange.of(shard));
+      replaceCaller(shard, STORAGE_INCARNATION, shard.getIncarnation());
+    }
+    for (ShardAssignment shard : shards) {
+      if (savedRanges.remove(PartitionRange.of(shard))) {
+        checkThat(
+            mayRollBack
+                || cluster.scenario.workerMemoryBytes() < Scenario.AMPLE_MEMORY_BYTES
+                || mayLackMemory(shard.getIncarnation())
+                || !cluster.fullDiskMembers.isEmpty(),
+            Invariant.CONFINED_RECOVERY,
+            () -> "the saved shard " + shard.getId() + " was not resumed");
+        replaceCaller(shard, STORAGE_INCARNATION, LOST_INCARNATION);
+        markRecovering(shard);
+      }
+    }
+    return resumedShards;
   }
 
   private static JobResult.Call findLastCall(@Nullable JobResult expected) {
@@ -311,8 +430,9 @@ final class ComputeHistory {
                   ? "recovery"
                   : shards.equals(start.getShardsList()) ? "redelivery" : "move");
     }
+    List<ShardAssignment> resumedShards = resumeSavedShards(start, mayRollBack);
     Set<ShardAssignment> resettableShards =
-        peerCheckpoints.observeEpoch(start, shards, mayRollBack);
+        peerCheckpoints.observeEpoch(start, shards, resumedShards, mayRollBack);
     resettableShards.forEach(shard -> revocationEpochs.put(shard, cluster.log.getLastEpoch()));
     for (ShardAssignment shard : shards) {
       if (resettableShards.contains(shard)) {
@@ -345,7 +465,7 @@ final class ComputeHistory {
     }
     if (start.getIsRecovery()) {
       start.getShardsList().stream()
-          .filter(shard -> !shards.contains(shard))
+          .filter(shard -> !shards.contains(shard) && !resumedShards.contains(shard))
           .forEach(
               shard -> {
                 adoptedShards.add(shard);

@@ -39,6 +39,11 @@ final class FaultInjector {
     endTime = Math.max(endTime, queue.getTime() + duration);
   }
 
+  /** Returns whether a fault has started that no other may follow. */
+  boolean isHolding() {
+    return isHolding;
+  }
+
   void stopFaults() {
     remainingCount = 0;
     remainingWaveCount = 0;

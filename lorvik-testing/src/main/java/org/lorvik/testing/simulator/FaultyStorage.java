@@ -159,6 +159,10 @@ final class FaultyStorage implements Storage {
     files.deleteRecursively(location);
   }
 
+  boolean hasDamagedFile() {
+    return !damagedLocations.isEmpty();
+  }
+
   /** Returns whether both copies of some checkpoint file were damaged. */
   boolean hasDamagedFileAndReplica() {
     return damagedLocations.stream()

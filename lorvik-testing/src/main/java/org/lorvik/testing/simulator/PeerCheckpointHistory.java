@@ -65,8 +65,16 @@ final class PeerCheckpointHistory {
 
   /** Returns which of the previous {@code shards} the epoch may roll back. */
   Set<ShardAssignment> observeEpoch(
-      StartEpoch start, List<ShardAssignment> shards, boolean mayRollBackAll) {
+      StartEpoch start,
+      List<ShardAssignment> shards,
+      List<ShardAssignment> resumedShards,
+      boolean mayRollBackAll) {
     epoch = cluster.log.getLastEpoch();
+    for (ShardAssignment shard : shards) {
+      resumedShards.stream()
+          .filter(resumed -> resumed.getFirstPartition() == shard.getFirstPartition())
+          .forEach(resumed -> logStarts.put(resumed, findLogStart(shard.getId())));
+    }
     Set<ShardAssignment> resettableShards = Set.of();
     if (start.getDiscardsPeerCheckpoint() && !mayRollBackAll) {
       checkLosses(collectOwners(start.getShardsList()));
@@ -84,7 +92,9 @@ final class PeerCheckpointHistory {
       restoredShards.clear();
     } else if (superstep >= 0) {
       List<ShardAssignment> newShards =
-          start.getShardsList().stream().filter(shard -> !shards.contains(shard)).toList();
+          start.getShardsList().stream()
+              .filter(shard -> !shards.contains(shard) && !resumedShards.contains(shard))
+              .toList();
       if (start.getIsRecovery()) {
         cluster.countEvent("recovery from peers");
         restoredShards.addAll(newShards);
@@ -102,6 +112,14 @@ final class PeerCheckpointHistory {
       storageSuperstep = -1;
     }
     return resettableShards;
+  }
+
+  private int findLogStart(int shardId) {
+    return logStarts.entrySet().stream()
+        .filter(entry -> entry.getKey().getId() == shardId)
+        .mapToInt(Map.Entry::getValue)
+        .findFirst()
+        .orElse(-1);
   }
 
   /** Only the supersteps that a failed worker took with it may run in a replay shard. */

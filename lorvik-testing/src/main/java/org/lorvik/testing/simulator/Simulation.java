@@ -30,7 +30,8 @@ final class Simulation {
   /** Runs a seed, and returns its final state. Only one simulation may run in a JVM at a time. */
   static Cluster runSeed(long seed, boolean printsTrace) {
     EventQueue queue = new EventQueue(seed, printsTrace);
-    if (seed >= LastingFaults.FIRST_SEED) {
+    boolean needsSaves = seed >= SaveFaults.FIRST_SEED;
+    if (seed >= LastingFaults.FIRST_SEED && !needsSaves) {
       return LastingFaults.runScenario(queue);
     }
     Scenario scenario = Scenario.drawScenario(queue);
@@ -57,6 +58,9 @@ final class Simulation {
     }
     if (seed % 5 == 4) {
       scenario = scenario.queueBehindPausingJob();
+    }
+    if (needsSaves) {
+      scenario = SaveFaults.prepareScenario(scenario, queue);
     }
     int peerInterval = queue.drawElement(List.of(0, 1, 1, 2, 3, CheckpointIntervals.AUTOMATIC));
     return runScenario(
@@ -99,6 +103,9 @@ final class Simulation {
           }
           if (seed % 11 == 10) {
             cluster.splitImportTasks();
+          }
+          if (needsSaves) {
+            new SaveFaults(cluster).startFaults();
           }
         });
   }

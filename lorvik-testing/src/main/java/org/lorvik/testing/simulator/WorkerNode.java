@@ -88,6 +88,7 @@ final class WorkerNode implements WorkerNetwork {
 
   boolean isHeapFull;
   boolean hasHadFullDisk;
+  boolean hasFailedSave;
   int stealPercent;
 
   WorkerNode(Cluster cluster, int host, @Nullable ProcessExit previousExit) {
@@ -204,6 +205,13 @@ final class WorkerNode implements WorkerNetwork {
     }
     if (message.hasTakePeerCheckpoint()) {
       cluster.countEvent("peer checkpoint request");
+    }
+    if (message.hasSaveShards()) {
+      cluster.savingMembers.add(incarnation);
+      cluster.countEvent("save request");
+    }
+    if (message.getRunSuperstep().getNeedsKeyframe()) {
+      cluster.countEvent("requested keyframe");
     }
     if (message.hasDropShards()) {
       cluster.countEvent("dropped shard");
@@ -337,6 +345,10 @@ final class WorkerNode implements WorkerNetwork {
         message.hasSynced()
             ? message.getSynced().getIsLoading()
             : isLoading && !message.hasLoaded();
+    if (message.getShardsSaved().hasFailure()) {
+      hasFailedSave = true;
+      cluster.countEvent("failed save");
+    }
     if (message.hasRegister()) {
       incarnation = message.getRegister().getInfo().getIncarnation();
     }

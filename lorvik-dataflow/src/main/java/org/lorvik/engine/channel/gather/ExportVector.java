@@ -87,16 +87,19 @@ final class ExportVector implements AutoCloseable {
     export.finishExport();
   }
 
-  /** Sends the values in {@code segment}. It reads only the entries with a subscribed slot. */
-  void replaySegment(LogSegment segment, List<Subscriber> subscribers, TransferSender transfers) {
-    int firstEntry = 0;
-    while (firstEntry < partitionOffsets.length - 2 && getSlotCount(firstEntry) == 0) {
-      firstEntry++;
+  /**
+   * Sends the values in the last of {@code segments}, which are consecutive. If that has
+   * differences and is not the only one, it sends whole values, which it sums from the last
+   * keyframe on. It reads only the entries with a subscribed slot.
+   */
+  void replaySegments(
+      List<LogSegment> segments, List<Subscriber> subscribers, TransferSender transfers) {
+    int firstIndex = segments.size() - 1;
+    while (firstIndex > 0 && getLoggedType(segments.get(firstIndex)).hasDifferences()) {
+      firstIndex--;
     }
-    Chunk.Type type =
-        segment.hasEntry(Chunk.Type.VALUES.getEntryKey(firstEntry, channel.getIndex()))
-            ? Chunk.Type.VALUES
-            : differenceType;
+    List<LogSegment> chain = segments.subList(firstIndex, segments.size());
+    Chunk.Type type = chain.size() == 1 ? getLoggedType(chain.getFirst()) : Chunk.Type.VALUES;
     sendPartitions(
         subscribers,
         new PartitionSource() {
@@ -116,17 +119,56 @@ final class ExportVector implements AutoCloseable {
           @Override
           public void sendPartition(int threadIndex, int index, RangeSender sender)
               throws IOException {
-            if (sender.needsSlotBelow(getFirstSlot(index + 1))) {
-              long key = type.getEntryKey(index, channel.getIndex());
-              long column = segment.readEntry(key, context.scratches[threadIndex]);
-              sender.appendPartition(
-                  type,
-                  getFirstSlot(index),
-                  getSlotCount(index),
-                  codec.decodeEntry(threadIndex, type, column, getSlotCount(index)));
+            if (!sender.needsSlotBelow(getFirstSlot(index + 1))) {
+              return;
+            }
+            if (chain.size() == 1) {
+              long column = readColumn(threadIndex, chain.getFirst(), type, index);
+              sender.appendPartition(type, getFirstSlot(index), getSlotCount(index), column);
+            } else {
+              sendSummedValues(threadIndex, chain, index, sender);
             }
           }
         });
+  }
+
+  /** The first segment of {@code chain} must be a keyframe. */
+  private void sendSummedValues(
+      int threadIndex, List<LogSegment> chain, int partitionIndex, RangeSender sender)
+      throws IOException {
+    int count = getSlotCount(partitionIndex);
+    try (var _ = context.bufferManager.openWorkingSet();
+        NativeBuffer history = context.bufferManager.allocateBuffer(codec.getHistoryBytes(count))) {
+      history.transferPinToWorkingSet();
+      Chunk.Type type = Chunk.Type.VALUES;
+      for (LogSegment segment : chain) {
+        long column = readColumn(threadIndex, segment, type, partitionIndex);
+        codec.applyColumn(type, column, count, history.getAddress());
+        type = differenceType;
+      }
+      sender.appendPartition(
+          Chunk.Type.VALUES,
+          getFirstSlot(partitionIndex),
+          count,
+          codec.encodeHistory(threadIndex, count, history.getAddress(), /* log= */ null));
+    }
+  }
+
+  private long readColumn(int threadIndex, LogSegment segment, Chunk.Type type, int partitionIndex)
+      throws IOException {
+    long key = type.getEntryKey(partitionIndex, channel.getIndex());
+    long entry = segment.readEntry(key, context.scratches[threadIndex]);
+    return codec.decodeEntry(threadIndex, type, entry, getSlotCount(partitionIndex));
+  }
+
+  private Chunk.Type getLoggedType(LogSegment segment) {
+    int firstEntry = 0;
+    while (firstEntry < partitionOffsets.length - 2 && getSlotCount(firstEntry) == 0) {
+      firstEntry++;
+    }
+    return segment.hasEntry(Chunk.Type.VALUES.getEntryKey(firstEntry, channel.getIndex()))
+        ? Chunk.Type.VALUES
+        : differenceType;
   }
 
   @Override

@@ -101,9 +101,10 @@ public class GatherExchange extends DirectExchange implements SlotExchange {
   }
 
   @Override
-  public final void replaySlots(LogSegment segment, Delivery delivery, TransferSender transfers) {
+  public final void replaySlots(
+      List<LogSegment> segments, Delivery delivery, TransferSender transfers) {
     if (channel.isDense(delivery.denseChannels())) {
-      exportVector.replaySegment(segment, findSubscribers(delivery, transfers), transfers);
+      exportVector.replaySegments(segments, findSubscribers(delivery, transfers), transfers);
     }
   }
 

@@ -11,6 +11,7 @@ import org.lorvik.engine.memory.CompilationBarrier;
 import org.lorvik.engine.memory.DifferenceCodec;
 import org.lorvik.engine.memory.DifferenceWriter;
 import org.lorvik.engine.memory.NativeBuffer;
+import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
 import org.lorvik.engine.program.ChannelSpec;
 
@@ -83,6 +84,19 @@ final class ScalarSlotCodec implements SlotCodec {
     CompilationBarrier.runSeparately(
         () -> DifferenceCodec.decodeValues(entry, slotCount, /* shift= */ 0, values));
     return values;
+  }
+
+  @Override
+  public void applyColumn(Chunk.Type type, long column, int slotCount, long history) {
+    if (type == Chunk.Type.CHANGES) {
+      new ChangeColumn(column, slotCount).applyChanges(history);
+      return;
+    }
+    int shift = spec.roundedBitCount();
+    for (int slot = 0; slot < slotCount; slot++) {
+      long base = type == Chunk.Type.VALUES ? 0 : NativeMemory.getLong(history, slot);
+      NativeMemory.setLong(history, slot, base + (NativeMemory.getLong(column, slot) << shift));
+    }
   }
 
   @Override

@@ -39,5 +39,11 @@ public interface SlotCodec {
   /** Returns the column of a log entry, which is in the thread's first scratch buffer. */
   long decodeEntry(int threadIndex, Chunk.Type type, long entry, int slotCount);
 
+  /**
+   * Updates {@code history} with a column of {@link #decodeEntry}, as its {@link #encodeOutbox}
+   * did.
+   */
+  void applyColumn(Chunk.Type type, long column, int slotCount, long history);
+
   PayloadEncoder createEncoder(Chunk.Type type);
 }

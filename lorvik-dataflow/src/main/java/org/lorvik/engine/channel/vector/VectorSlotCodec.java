@@ -81,6 +81,20 @@ final class VectorSlotCodec implements SlotCodec {
   }
 
   @Override
+  public void applyColumn(Chunk.Type type, long column, int slotCount, long history) {
+    long vector = history + (long) slotCount * Long.BYTES;
+    for (int slot = 0; slot < slotCount; slot++, vector += channel.vectorBytes) {
+      long record = getLong(column, slot);
+      boolean isAbsent = VectorRecords.isAbsent(record);
+      if (!isAbsent) {
+        long baseMask = type.hasDifferences() && getLong(history, slot) != 0 ? -1 : 0;
+        records.decodeVector(record, baseMask, vector);
+      }
+      setLong(history, slot, isAbsent ? 0 : vector);
+    }
+  }
+
+  @Override
   public PayloadEncoder createEncoder(Chunk.Type type) {
     return new RecordCopier();
   }

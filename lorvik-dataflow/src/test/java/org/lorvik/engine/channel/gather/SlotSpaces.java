@@ -56,8 +56,8 @@ final class SlotSpaces {
     try (ExportVector vector =
         new ExportVector(context, (GatherChannel) context.channels.getFirst(), source)) {
       List<NativeBuffer> payloads = Collections.synchronizedList(new ArrayList<>());
-      vector.replaySegment(
-          segment,
+      vector.replaySegments(
+          List.of(segment),
           List.of(new Subscriber(source, chunks)),
           new TransferSender(context, source, (_, _, _, payload) -> payloads.add(payload)));
       return payloads;

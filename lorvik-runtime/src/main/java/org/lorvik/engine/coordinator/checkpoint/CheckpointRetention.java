@@ -36,6 +36,13 @@ public final class CheckpointRetention {
         + String.format(Locale.ROOT, "%019d-%010d", epoch, superstep);
   }
 
+  /** Returns the directory of a save, which the next epoch's checkpoint makes obsolete. */
+  public static String getSaveDirectory(ActiveJob job, String attemptName) {
+    return job.getLocations().jobDirectory()
+        + PREFIX
+        + String.format(Locale.ROOT, "%019d-saved-%s", job.getEpoch(), attemptName);
+  }
+
   /** Returns the base of the next checkpoint, or null if that must be a full one. */
   static @Nullable CheckpointManifest selectBase(ReplicatedJob data) {
     if (!data.hasPreviousCheckpoint()) {

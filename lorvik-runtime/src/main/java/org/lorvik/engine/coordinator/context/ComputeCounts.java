@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.lorvik.engine.coordinator.metadata.ReplicatedJob;
+import org.lorvik.engine.coordinator.metadata.SavedShards;
+import org.lorvik.engine.proto.SavedShard;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.ShardReport;
 
@@ -43,17 +45,26 @@ public final class ComputeCounts {
       counts[partition] = job.getRetiredComputeCounts().get(partition);
     }
     for (ShardAssignment shard : shards) {
-      ShardReport report = lastReports.get(shard.getId());
+      List<Integer> reportedCounts = getReportedCounts(shard);
       // Reports to an earlier leader are known only through the records that they led to.
-      int recordedCount = getCompletedSuperstep(shard) - getRestoredSuperstep(shard);
+      int recordedCount = Math.max(0, getCompletedSuperstep(shard) - getRestoredSuperstep(shard));
       for (int index = 0; index < shard.getPartitionCount(); index++) {
         counts[shard.getFirstPartition() + index] +=
-            report == null
+            reportedCounts.isEmpty()
                 ? recordedCount
-                : report.getComputeCounts(Math.min(index, report.getComputeCountsCount() - 1));
+                : reportedCounts.get(Math.min(index, reportedCounts.size() - 1));
       }
     }
     return Arrays.stream(counts).boxed().toList();
+  }
+
+  /** A save may include a superstep that its shard has not reported. */
+  private List<Integer> getReportedCounts(ShardAssignment shard) {
+    ShardReport report = lastReports.getOrDefault(shard.getId(), ShardReport.getDefaultInstance());
+    return SavedShards.findSave(job, shard)
+        .map(SavedShard::getComputeCountsList)
+        .filter(counts -> !counts.isEmpty())
+        .orElse(report.getComputeCountsList());
   }
 
   private int getRestoredSuperstep(ShardAssignment shard) {

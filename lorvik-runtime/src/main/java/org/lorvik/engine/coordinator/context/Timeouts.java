@@ -47,6 +47,12 @@ public final class Timeouts {
   // A redelivery adds to the congestion that may have caused it.
   public static final Backoff REDELIVERY_BACKOFF = new Backoff(LINK_PROBE_DELAY_MILLIS, 4, 10_000);
 
+  // Saved shards
+
+  // An eviction waits this long for a save, plus the duration of the supersteps that it saves.
+  public static final long MIN_SAVE_TIMEOUT_MILLIS = 20_000;
+  public static final long SAVE_RETRY_DELAY_MILLIS = 2000;
+
   // Blocked calls, measured from the end of a call's own timeout
 
   public static final long STALL_PROBE_INTERVAL_MILLIS = 2000;

@@ -156,6 +156,7 @@ final class EpochBarrier {
   boolean loadsAllShards() {
     return !isRecovering()
         && job.getReplicated().getHandover().getShardIdsList().isEmpty()
+        && job.getReplicated().getSavedShards().isEmpty()
         && job.getShards().stream().allMatch(shard -> shard.getId() >= firstNewShardId);
   }
 

@@ -24,6 +24,7 @@ import org.lorvik.engine.coordinator.metadata.ClusterState;
 import org.lorvik.engine.coordinator.metadata.JobError;
 import org.lorvik.engine.coordinator.metadata.PeerCheckpoints;
 import org.lorvik.engine.coordinator.metadata.ReplayShards;
+import org.lorvik.engine.coordinator.metadata.SavedShards;
 import org.lorvik.engine.coordinator.rebalance.HostSpeeds;
 import org.lorvik.engine.coordinator.rebalance.MoveScheduler;
 import org.lorvik.engine.coordinator.rebalance.ShardPlanner;
@@ -40,6 +41,7 @@ import org.lorvik.engine.proto.ErrorCode;
 import org.lorvik.engine.proto.Failure;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.proto.RecoveryStrategy;
+import org.lorvik.engine.proto.SavedShard;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.StartEpoch;
 import org.lorvik.engine.proto.UnloadPartitions;
@@ -65,6 +67,7 @@ final class EpochDriver {
   private final JobMemory memory;
   private final EpochFactory factory;
   private final RecordSequence records;
+  private final ShardSaver saver;
   private final SpeculativeLoads speculativeLoads;
   private final JobFailureHandler failures;
   private final ShardExits exits;
@@ -96,16 +99,22 @@ final class EpochDriver {
     this.factory =
         new EpochFactory(job, context, cluster, membership, failures, messages, memory, hostSpeeds);
     this.records = factory.createRecordSequence(master);
+    this.saver = new ShardSaver(job, context, membership, failures, messages, records);
     this.moves = factory.createMoveScheduler();
     this.speculativeLoads = new SpeculativeLoads(job, cluster, membership, messages, memory);
   }
 
   void advanceEpochs() {
-    advanceEpochs(/* isPaused= */ false);
+    if (!advanceSaves()) {
+      advanceEpochs(/* isPaused= */ false);
+    }
   }
 
   /** Moves the partitions of a paused job from any draining workers, or takes its checkpoint. */
   void advanceDrain(boolean needsCheckpoint, BooleanSupplier isGraphPinned) {
+    if (advanceSaves()) {
+      return;
+    }
     if ((needsCheckpoint || !findDrainableOwners().isEmpty()) && isGraphPinned.getAsBoolean()) {
       // A move starts only at a barrier, to which a new epoch returns.
       if (findBarrier().filter(EpochBarrier::isWritingOutput).isPresent() && canEndEpoch()) {
@@ -163,10 +172,49 @@ final class EpochDriver {
     return hasConnectedEpoch() && findBarrier().filter(EpochBarrier::isSavedAndHeld).isPresent();
   }
 
-  /** Returns whether the owners have completed supersteps that storage lacks, and none is lost. */
+  /** Returns whether a checkpoint or a save can add the owners' supersteps to storage. */
   private boolean canSaveWork() {
-    return job.getReplicated().getCheckpointSuperstep() < records.getCount() - 1
-        && job.getShards().stream().allMatch(shard -> membership.isLive(shard.getIncarnation()));
+    return (job.getReplicated().getCheckpointSuperstep() < records.getCount() - 1
+            && !hasUnownedShard())
+        || !listOwnersWithoutBarrier().isEmpty();
+  }
+
+  private boolean hasUnownedShard() {
+    return !job.getShards().stream().allMatch(shard -> membership.isLive(shard.getIncarnation()));
+  }
+
+  /** Returns the leaving owners with healthy shards whose next barrier follows a recovery. */
+  private List<Long> listOwnersWithoutBarrier() {
+    List<Long> owners = saver.filterSavableOwners(getRequests().listLeavingOwners());
+    if (owners.isEmpty()) {
+      return owners;
+    }
+    boolean isRecovering =
+        findBarrier()
+            .map(EpochBarrier::isRecovering)
+            .orElse(!job.getReplicated().getRecoveringShards().isEmpty());
+    boolean hasRedo = job.getReplicated().getRestoreSuperstep() < records.getCount() - 1;
+    return (isRecovering || hasUnownedShard()) && (hasRedo || getRequests().isLastBarrierOfOwner())
+        ? owners
+        : List.of();
+  }
+
+  /** Returns whether the next epoch waits for a save. */
+  private boolean advanceSaves() {
+    if (machine.getState() instanceof Committing) {
+      return false;
+    }
+    List<Long> owners = saver.listAwaitedOwners(listOwnersWithoutBarrier());
+    if (owners.isEmpty()) {
+      return false;
+    }
+    if (machine.getState() instanceof Running) {
+      endEpoch();
+    }
+    if (machine.getState() instanceof Planning planning && !job.hasPendingRecoveryInput()) {
+      saver.advanceSaves(owners).ifPresent(command -> commitReset(command, planning));
+    }
+    return true;
   }
 
   private void advanceEpochs(boolean isPaused) {
@@ -218,6 +266,10 @@ final class EpochDriver {
   }
 
   void handleMessage(WorkerInfo worker, WorkerMessage message) {
+    if (message.hasShardsSaved()) {
+      saver.addResult(worker, message.getShardsSaved());
+      return;
+    }
     if (message.hasPreloadFailure()) {
       moves.failPreload(message.getPreloaded(), message.getPreloadFailure().getMessage());
       return;
@@ -242,15 +294,24 @@ final class EpochDriver {
   }
 
   private void resetWorker(WorkerInfo worker, String cause) {
-    long incarnation = worker.getIncarnation();
+    recoveryReason = cause + "; worker " + worker.getId() + " dropped this job's partitions";
+    commitReset(
+        Command.newBuilder().setResetWorker(worker.getIncarnation()).setResetCause(cause),
+        new Planning());
+  }
+
+  private void commitReset(Command.Builder command, Planning next) {
+    long incarnation = command.getResetWorker();
+    boolean hasLostShard =
+        command.getSavedShardsCount() < job.getReplicated().getShardsOf(incarnation).size();
     // The worker also loses what it has prepared for a move.
     endEpoch();
-    recoveryReason = cause + "; worker " + worker.getId() + " dropped this job's partitions";
     proposeCommand(
-        Command.newBuilder().setResetWorker(incarnation).setResetCause(cause),
+        command,
         () -> {
           membership.sendMessage(incarnation, messages.createResetMessage(incarnation));
-          return new Planning();
+          failures.getEvictionGate().completeSave(incarnation, hasLostShard);
+          return next;
         });
   }
 
@@ -389,10 +450,15 @@ final class EpochDriver {
         shards.stream()
             .filter(memory::isAbandoned)
             .anyMatch(job.getReplicated().getRecoveringShards()::contains);
+    Set<SavedShard> resumedSaves = new HashSet<>();
+    for (ShardAssignment shard : plan.shards()) {
+      SavedShards.findResumedSave(job.getReplicated(), shard).ifPresent(resumedSaves::add);
+    }
+    boolean restoresLostShard = liveShards.size() + resumedSaves.size() < shards.size();
     boolean isRecovery =
         !shards.isEmpty()
             && !job.getReplicated().isUnloaded()
-            && (hasLostShard || restoresAll || hasAbandonedShard);
+            && (restoresLostShard || restoresAll || hasAbandonedShard);
     if (discardsCheckpoint) {
       recoveryReason =
           "recomputing every partition from "
@@ -519,6 +585,12 @@ final class EpochDriver {
       if (error.code() == ErrorCode.JAR_COPY_FAILED) {
         jarCopy = JarCopy.FAILED;
       }
+    }
+
+    @Override
+    public void discardSave(int shardId, String cause) {
+      recoveryReason = "a worker cannot load saved partitions: " + cause;
+      proposeCommand(Command.newBuilder().setDiscardSavedShard(shardId), Planning::new);
     }
 
     @Override

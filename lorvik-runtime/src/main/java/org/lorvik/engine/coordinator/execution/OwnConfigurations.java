@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.lorvik.engine.coordinator.metadata.PeerCheckpoints;
 import org.lorvik.engine.coordinator.metadata.ReplicatedJob;
+import org.lorvik.engine.coordinator.metadata.SavedShards;
 import org.lorvik.engine.placement.AdopterMap;
 import org.lorvik.engine.proto.Adopters;
 import org.lorvik.engine.proto.CheckpointManifest;
@@ -33,6 +34,8 @@ final class OwnConfigurations {
     Configure.Builder configuration =
         Configure.newBuilder()
             .setAdopters(adoptersByOwner.getOrDefault(incarnation, Adopters.getDefaultInstance()));
+    shards.forEach(
+        shard -> SavedShards.findSave(job, shard).ifPresent(configuration::addSavedShards));
     if (job.hasCheckpoint()) {
       configuration.setCheckpoint(
           retainBlocks(job.getCheckpoint(), PeerCheckpoints.collectPartitions(shards)));

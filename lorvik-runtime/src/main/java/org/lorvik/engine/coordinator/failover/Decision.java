@@ -31,6 +31,9 @@ public sealed interface Decision {
   /** Makes a live worker drop the job's shards, which are then recovered like lost ones. */
   record ResetWorker(WorkerInfo worker, String cause) implements Decision {}
 
+  /** Makes a resumed shard that its owner cannot load a lost one. */
+  record DiscardSave(int shardId, String cause) implements Decision {}
+
   /** Shows the job as paused until its work succeeds. */
   record Pause(JobError error) implements Decision {}
 
@@ -43,6 +46,8 @@ public sealed interface Decision {
     /** What is known about the worker's process. */
     public enum Liveness {
       ALIVE,
+      /** Only its links to other workers fail, so it can save its shards. */
+      PARTITIONED,
       EXITED,
       /** It may be overloaded, so its timeouts double if it rejoins. */
       SILENT,
@@ -57,6 +62,11 @@ public sealed interface Decision {
     /** Evicts a worker that is alive but faulty, and avoids its next incarnation for a while. */
     static Evict forWorkerFault(long incarnation, String cause) {
       return new Evict(incarnation, cause, Liveness.ALIVE, Timeouts.WORKER_FAULT_EXPIRY_MILLIS);
+    }
+
+    static Evict forLinkFault(long incarnation, String cause) {
+      return new Evict(
+          incarnation, cause, Liveness.PARTITIONED, Timeouts.WORKER_FAULT_EXPIRY_MILLIS);
     }
 
     static Evict forAccessFault(long incarnation, String cause) {

@@ -24,4 +24,9 @@ public interface FailedWork {
   default void resetWorker(WorkerInfo worker, String cause) {
     throw new UnsupportedOperationException("only an epoch can reset a worker");
   }
+
+  /** Called only for a current epoch. See {@link Decision.DiscardSave}. */
+  default void discardSave(int shardId, String cause) {
+    throw new UnsupportedOperationException("only an epoch can discard a save");
+  }
 }

@@ -36,6 +36,7 @@ public final class FailureHandler {
   private final LivenessPolicy livenessPolicy;
   private final LinkFaultPolicy linkPolicy;
   private final ResourceFaultPolicy resourcePolicy;
+  private final EvictionGate evictionGate;
   private final HealthMonitor health;
 
   public FailureHandler(
@@ -54,11 +55,16 @@ public final class FailureHandler {
     this.linkPolicy = new LinkFaultPolicy(cluster, workers);
     this.resourcePolicy =
         new ResourceFaultPolicy(cluster, history, workers.getHeartbeats().getTimeoutMillis());
+    this.evictionGate = new EvictionGate(context, cluster, this::evictWorker);
     this.health = new HealthMonitor(context, cluster, network, workers, this::handleFailure);
   }
 
   public HealthMonitor getHealth() {
     return health;
+  }
+
+  EvictionGate getEvictionGate() {
+    return evictionGate;
   }
 
   public JobFailureHandler createJobHandler(ActiveJob job) {
@@ -79,7 +85,10 @@ public final class FailureHandler {
 
   void applyDecision(ClusterDecision decision) {
     switch (decision) {
-      case Evict eviction -> evictWorker(eviction);
+      case Evict eviction -> {
+        blockWorker(eviction);
+        evictionGate.requestEviction(eviction);
+      }
       case Block(String workerId, String cause) -> {
         LOGGER.warn("worker {} gets no work until its links pass a probe: {}", workerId, cause);
         health.discardLinkResults(workerId);
@@ -113,18 +122,21 @@ public final class FailureHandler {
     }
   }
 
+  private void blockWorker(Evict eviction) {
+    if (eviction.blockMillis() > 0 && workers.isLive(eviction.incarnation())) {
+      String workerId = workers.getWorker(eviction.incarnation()).getId();
+      long expiryMillis = context.getNowMillis() + eviction.blockMillis();
+      workers.getBlocklist().blockWorker(workerId, Blocklist.Reason.WORKER_FAULT, expiryMillis);
+    }
+  }
+
   private void evictWorker(Evict eviction) {
     if (!workers.isLive(eviction.incarnation())) {
       return;
     }
     WorkerInfo worker = workers.getWorker(eviction.incarnation());
     Evict.Liveness liveness = eviction.liveness();
-    if (eviction.blockMillis() > 0) {
-      long expiryMillis = context.getNowMillis() + eviction.blockMillis();
-      workers
-          .getBlocklist()
-          .blockWorker(worker.getId(), Blocklist.Reason.WORKER_FAULT, expiryMillis);
-    }
+    blockWorker(eviction);
     workers.evictWorker(
         eviction.incarnation(), eviction.cause(), liveness == Evict.Liveness.EXITED);
     if (liveness == Evict.Liveness.SILENT || liveness == Evict.Liveness.UNREACHABLE) {

@@ -11,6 +11,7 @@ import org.lorvik.engine.coordinator.context.LeaderContext;
 import org.lorvik.engine.coordinator.context.Timeouts;
 import org.lorvik.engine.coordinator.failover.Decision.ClusterDecision;
 import org.lorvik.engine.coordinator.failover.Decision.Diagnose;
+import org.lorvik.engine.coordinator.failover.Decision.DiscardSave;
 import org.lorvik.engine.coordinator.failover.Decision.Evict;
 import org.lorvik.engine.coordinator.failover.Decision.Fail;
 import org.lorvik.engine.coordinator.failover.Decision.Pause;
@@ -97,6 +98,10 @@ public final class JobFailureHandler {
 
   public HealthMonitor getHealth() {
     return clusterHandler.getHealth();
+  }
+
+  public EvictionGate getEvictionGate() {
+    return clusterHandler.getEvictionGate();
   }
 
   public JobMemory getMemory() {
@@ -304,7 +309,7 @@ public final class JobFailureHandler {
         .startRedelivery(heartbeats::isResponding, cluster::ownsHealthyShards)
         .filter(_ -> !heartbeats.hasLeaderResumedWithin(Timeouts.STALE_RESULT_WINDOW_MILLIS))
         .filter(incarnation -> !getHealth().hasFailingLink(incarnation))
-        .map(incarnation -> Evict.forWorkerFault(incarnation, LinkFaultPolicy.EVICTION_CAUSE))
+        .map(incarnation -> Evict.forLinkFault(incarnation, LinkFaultPolicy.EVICTION_CAUSE))
         .ifPresent(clusterHandler::applyDecision);
   }
 
@@ -344,8 +349,9 @@ public final class JobFailureHandler {
     switch (decision) {
       case ClusterDecision clusterDecision -> clusterHandler.applyDecision(clusterDecision);
       case Fail(JobError error) -> job.failJob(error);
-      case Pause _, Retry _, ResetWorker _ when !work.isCurrent() -> {}
+      case Pause _, Retry _, ResetWorker _, DiscardSave _ when !work.isCurrent() -> {}
       case ResetWorker(WorkerInfo worker, String cause) -> work.resetWorker(worker, cause);
+      case DiscardSave(int shardId, String cause) -> work.discardSave(shardId, cause);
       case Pause(JobError error) -> work.pauseWork(error);
       case Retry retry when retry.delayMillis() == 0 -> work.retryWork(retry);
       case Retry retry -> scheduleIfCurrent(retry.delayMillis(), work, () -> work.retryWork(retry));

@@ -38,12 +38,12 @@ record LinkFaultPolicy(ClusterState cluster, WorkerRegistry workers) {
     switch (report) {
       case LinksFailed failed -> coverLinks(failed, decisions);
       case LinkEndpointFlapping(Link link, long endpoint) ->
-          excludeWorker(endpoint, describeFault(link), decisions);
+          excludeWorker(Evict.forWorkerFault(endpoint, describeFault(link)), decisions);
       case LeaderLinkFailed(WorkerInfo worker, String description, long affectedCount) -> {
         // If most workers have the fault, the leader's own network is the likelier cause.
         boolean affectsMajority = 2 * affectedCount > workers.getLiveCount();
         if (!affectsMajority || !cluster.ownsShards(worker.getIncarnation())) {
-          excludeWorker(worker.getIncarnation(), description, decisions);
+          excludeWorker(Evict.forWorkerFault(worker.getIncarnation(), description), decisions);
         }
         if (affectsMajority && affectedCount > 1) {
           decisions.add(new StepDown(description, /* isIsolated= */ false));
@@ -73,7 +73,8 @@ record LinkFaultPolicy(ClusterState cluster, WorkerRegistry workers) {
   private void coverLinks(LinksFailed report, List<ClusterDecision> decisions) {
     Set<Link> uncovered = new LinkedHashSet<>(report.links());
     Set<Long> healthyOwners = new HashSet<>(cluster.getWorkers().keySet());
-    healthyOwners.removeIf(incarnation -> !cluster.ownsHealthyShards(incarnation));
+    healthyOwners.removeIf(
+        incarnation -> !cluster.ownsHealthyShards(incarnation) || isBlocked(incarnation));
     while (!uncovered.isEmpty()) {
       Set<Link> ownerLinks = new LinkedHashSet<>(uncovered);
       ownerLinks.removeIf(
@@ -83,12 +84,25 @@ record LinkFaultPolicy(ClusterState cluster, WorkerRegistry workers) {
       uncovered.stream()
           .filter(link -> link.hasEndpoint(incarnation) && report.persistentLinks().contains(link))
           .findFirst()
-          .ifPresent(link -> excludeWorker(incarnation, describeFault(link), decisions));
+          .ifPresent(
+              link ->
+                  excludeWorker(Evict.forLinkFault(incarnation, describeFault(link)), decisions));
       uncovered.removeIf(link -> link.hasEndpoint(incarnation));
     }
   }
 
+  private boolean isBlocked(long incarnation) {
+    return workers.isLive(incarnation)
+        && workers
+            .getBlocklist()
+            .containsWorker(workers.getWorker(incarnation).getId(), Blocklist.Reason.LINK_FAULT);
+  }
+
+  /** A blocked worker costs nothing more, so that the reports during its save select it again. */
   private int getEvictionCost(long incarnation) {
+    if (isBlocked(incarnation)) {
+      return 0;
+    }
     return cluster.ownsHealthyShards(incarnation) ? 2 : cluster.ownsShards(incarnation) ? 1 : 0;
   }
 
@@ -111,10 +125,10 @@ record LinkFaultPolicy(ClusterState cluster, WorkerRegistry workers) {
   }
 
   /** Blocks a live worker, and evicts it if a job waits for its partitions. */
-  private void excludeWorker(long incarnation, String cause, List<ClusterDecision> decisions) {
-    decisions.add(new Block(workers.getWorker(incarnation).getId(), cause));
-    if (cluster.ownsShards(incarnation)) {
-      decisions.add(Evict.forWorkerFault(incarnation, cause));
+  private void excludeWorker(Evict eviction, List<ClusterDecision> decisions) {
+    decisions.add(new Block(workers.getWorker(eviction.incarnation()).getId(), eviction.cause()));
+    if (cluster.ownsShards(eviction.incarnation())) {
+      decisions.add(eviction);
     }
   }
 

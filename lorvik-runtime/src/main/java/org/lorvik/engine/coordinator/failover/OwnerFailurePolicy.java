@@ -73,6 +73,7 @@ final class OwnerFailurePolicy {
         edgeDamageRecordCount = recordCount;
         yield isRepeated ? attributeDamage(report, jobFailure, eviction) : List.of(eviction);
       }
+      case UNUSABLE_SAVE -> List.of(new Decision.DiscardSave(failure.getSavedShardId(), message));
       case LOST_PEER_CHECKPOINT ->
           List.of(new Retry(Retry.Scope.WITHOUT_PEER_CHECKPOINT, /* delayMillis= */ 0, message));
       case DAMAGED_CHECKPOINT ->

@@ -35,6 +35,7 @@ public final class WorkerRegistry {
   }
 
   public static final long NO_CONNECTION = -1;
+  public static final String RELEASE_CAUSE = "the worker was stopped";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerRegistry.class);
 
@@ -326,7 +327,7 @@ public final class WorkerRegistry {
         CoordinatorMessage.newBuilder().setTerm(context.getTerm()).setFenced(true).build();
     removeMember(
         incarnation,
-        "the worker was stopped",
+        RELEASE_CAUSE,
         /* hasExited= */ false,
         () -> context.sendToWorker(member.connectionId, fenced));
   }

@@ -27,8 +27,8 @@ public enum MetadataVersion {
    */
   SHARING(6),
   /**
-   * Shards can be abandoned, staged files have sizes, a claim names the cluster's storage, and a
-   * program runs without ProgramSpec.uses_version6_rules.
+   * Shards can be abandoned or saved, staged files have sizes, a claim names the cluster's storage,
+   * and a program runs without ProgramSpec.uses_version6_rules.
    */
   VERIFIED_PUBLICATION(7);
 

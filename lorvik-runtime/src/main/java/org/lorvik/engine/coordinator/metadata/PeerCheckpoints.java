@@ -26,7 +26,7 @@ public final class PeerCheckpoints {
     List<ShardAssignment> newShards = new ArrayList<>();
     for (ShardAssignment shard : shards) {
       owners.add(shard.getIncarnation());
-      if (shard.getId() >= job.getNextShardId()) {
+      if (SavedShards.isRestored(job, shard)) {
         newShards.add(shard);
       }
     }
@@ -90,6 +90,7 @@ public final class PeerCheckpoints {
     PeerCheckpoint checkpoint = job.getPeerCheckpoint();
     List<ShardAssignment> restoredShards =
         shards.stream()
+            .filter(shard -> SavedShards.findSave(job, shard).isEmpty())
             .filter(
                 shard ->
                     job.getRestoredSupersteps().getOrDefault(shard.getId(), -1)

@@ -1,8 +1,7 @@
 package org.lorvik.engine.coordinator.metadata;
 
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import org.lorvik.engine.proto.SavedShard;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.StartEpoch;
 
@@ -25,17 +24,25 @@ public final class ReplayShards {
   public static void addReplayShards(ReplicatedJob job, StartEpoch.Builder start) {
     int nextId = findNextId(job, start);
     boolean restoresFromPeers = job.hasPeerCheckpoint() && !start.getDiscardsPeerCheckpoint();
-    if (restoresFromPeers || (nextId == job.getNextShardId() && job.getReplayShards().isEmpty())) {
+    boolean restoresShard =
+        start.getShardsList().stream().anyMatch(shard -> SavedShards.isRestored(job, shard));
+    if (restoresFromPeers
+        || start.getDiscardsCheckpoint()
+        || (!restoresShard && job.getReplayShards().isEmpty())) {
       return;
     }
-    Set<ShardAssignment> keptShards = new HashSet<>(start.getShardsList());
-    for (ShardAssignment shard : listShardsWithPartialLog(job)) {
-      if (keptShards.contains(shard)) {
+    for (ShardAssignment shard : start.getShardsList()) {
+      int logStart =
+          SavedShards.findResumedSave(job, shard)
+              .map(SavedShard::getLogStart)
+              .orElseGet(() -> job.getLogStart(shard));
+      if (logStart > job.getCheckpointSuperstep()) {
         ShardAssignment.Builder replay =
-            shard.toBuilder().setReplayEndSuperstep(job.getLogStart(shard)).setId(nextId++);
+            shard.toBuilder().setReplayEndSuperstep(logStart).setId(nextId++);
         start.addReplayShards(
             job.getReplayShards().stream()
                 .filter(running -> running.getFirstPartition() == shard.getFirstPartition())
+                .filter(_ -> shard.getId() < job.getNextShardId())
                 .findFirst()
                 .orElseGet(replay::build));
       }

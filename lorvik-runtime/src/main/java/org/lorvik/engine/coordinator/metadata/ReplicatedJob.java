@@ -1,9 +1,11 @@
 package org.lorvik.engine.coordinator.metadata;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -30,6 +32,7 @@ import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.PreparedPublication;
 import org.lorvik.engine.proto.RecoveryCompleted;
 import org.lorvik.engine.proto.RecoveryStarted;
+import org.lorvik.engine.proto.SavedShard;
 import org.lorvik.engine.proto.ShardAssignment;
 import org.lorvik.engine.proto.Stage;
 import org.lorvik.engine.proto.StartEpoch;
@@ -156,6 +159,11 @@ public final class ReplicatedJob {
     return data.getReplayShardsList();
   }
 
+  /** See {@link SavedShards}. */
+  public List<SavedShard> getSavedShards() {
+    return data.getSavedShardsList();
+  }
+
   public Handover getHandover() {
     return data.getHandover();
   }
@@ -170,7 +178,9 @@ public final class ReplicatedJob {
         data.hasHandover()
             && superstep == data.getHandover().getSuperstep()
             && data.getHandover().getShardIdsList().contains(shard.getId());
-    return isMoved ? getCheckpointSuperstep() : superstep;
+    return isMoved
+        ? getCheckpointSuperstep()
+        : SavedShards.findSave(this, shard).map(SavedShard::getLogStart).orElse(superstep);
   }
 
   public int getNextShardId() {
@@ -410,6 +420,8 @@ public final class ReplicatedJob {
       case PIN_JAR -> data.setJarSha256(command.getPinJar());
       case SET_MEMORY_FLAGS -> {}
       case RESET_WORKER -> resetWorker(command);
+      case DISCARD_SAVED_SHARD ->
+          clearOwners(shard -> shard.getId() == command.getDiscardSavedShard());
       case ABANDON_SHARDS ->
           data.clearAbandonedShards()
               .addAllAbandonedShards(command.getAbandonShards().getShardsList());
@@ -510,6 +522,7 @@ public final class ReplicatedJob {
         .clearAdopters()
         .clearReplayShards()
         .clearHandover()
+        .clearSavedShards()
         .clearRecordSegmentEnds()
         .clearSuspensionKeys()
         .clearPeerCheckpoint();
@@ -588,13 +601,17 @@ public final class ReplicatedJob {
         .clearAdopters()
         .clearPeerCheckpoint()
         .clearReplayShards()
+        .clearSavedShards()
         .clearHandover();
   }
 
-  /** Makes the worker's shards lost ones. No worker has the incarnation 0. */
+  /** Makes the worker's shards saved or lost ones. */
   private void resetWorker(Command command) {
     long incarnation = command.getResetWorker();
-    List<ShardAssignment> lostShards = getShardsOf(incarnation);
+    List<ShardAssignment> lostShards = new ArrayList<>(getShardsOf(incarnation));
+    for (SavedShard save : command.getSavedShardsList()) {
+      lostShards.removeIf(shard -> shard.getId() == save.getShard().getId());
+    }
     if (!command.getResetCause().isEmpty() && !lostShards.isEmpty()) {
       addLossEvent(
           lostShards.getFirst().getWorkerId(),
@@ -602,11 +619,17 @@ public final class ReplicatedJob {
           command.getResetCause(),
           command.getTimeMs());
     }
+    clearOwners(shard -> shard.getIncarnation() == incarnation);
+    data.putResetEpochs(incarnation, data.getEpoch())
+        .addAllSavedShards(command.getSavedShardsList());
+  }
+
+  /** Also drops the saves of the selected shards. No worker has the incarnation 0. */
+  private void clearOwners(Predicate<ShardAssignment> isSelected) {
     UnaryOperator<ShardAssignment> clearOwner =
-        shard ->
-            shard.getIncarnation() == incarnation
-                ? shard.toBuilder().clearIncarnation().build()
-                : shard;
+        shard -> isSelected.test(shard) ? shard.toBuilder().clearIncarnation().build() : shard;
+    List<SavedShard> saves =
+        getSavedShards().stream().filter(save -> !isSelected.test(save.getShard())).toList();
     List<ShardAssignment> shards = data.getShardsList().stream().map(clearOwner).toList();
     List<ShardAssignment> recoveringShards =
         data.getRecoveringShardsList().stream().map(clearOwner).toList();
@@ -614,7 +637,8 @@ public final class ReplicatedJob {
         .addAllShards(shards)
         .clearRecoveringShards()
         .addAllRecoveringShards(recoveringShards)
-        .putResetEpochs(incarnation, data.getEpoch());
+        .clearSavedShards()
+        .addAllSavedShards(saves);
   }
 
   private void startEpoch(StartEpoch start, long epoch, long timeMs) {
@@ -623,6 +647,11 @@ public final class ReplicatedJob {
         start.getShardsList().stream()
             .filter(shard -> shard.getId() >= data.getNextShardId())
             .toList();
+    List<SavedShard> saves = SavedShards.listSavesAfter(this, start);
+    List<ShardAssignment> resumedShards =
+        saves.stream().map(SavedShard::getShard).filter(newShards::contains).toList();
+    List<ShardAssignment> restoredShards =
+        newShards.stream().filter(shard -> !resumedShards.contains(shard)).toList();
     List<ShardAssignment> newReplayShards =
         start.getReplayShardsList().stream()
             .filter(shard -> shard.getId() >= data.getNextShardId())
@@ -644,7 +673,12 @@ public final class ReplicatedJob {
       restoredSupersteps.put(
           shard.getId(), data.getRestoredSuperstepsOrDefault(shard.getId(), restoreSuperstep));
     }
+    for (SavedShard save : saves) {
+      restoredSupersteps.put(save.getShard().getId(), save.getStates().getSuperstep());
+    }
     data.setEpoch(epoch)
+        .clearSavedShards()
+        .addAllSavedShards(saves)
         .setAdopters(start.getAdopters())
         .clearAbandonedShards()
         .clearShards()
@@ -661,30 +695,37 @@ public final class ReplicatedJob {
       data.clearRetiredComputeCounts()
           .addAllRetiredComputeCounts(start.getRetiredComputeCountsList());
     }
+    if (!resumedShards.isEmpty()) {
+      addMoveEvent(resumedShards, timeMs);
+    }
     if (start.getIsRecovery()) {
-      data.addAllRecoveringShards(newShards);
+      data.addAllRecoveringShards(restoredShards);
       RecoveryStarted.Builder recovery =
           RecoveryStarted.newBuilder()
               .setEpoch(epoch)
               .setCheckpointSuperstep(getCheckpointSuperstep())
               .setTargetSuperstep(getCommittedSuperstep())
-              .addAllAssignments(newShards)
+              .addAllAssignments(restoredShards)
               .addAllReplayShards(newReplayShards)
               .setPredictedMs(start.getPredictedMs());
       if (data.hasPeerCheckpoint()) {
         recovery.setPeerCheckpointSuperstep(getRestoreSuperstep());
       }
       addEvent(timeMs, JobEvent.newBuilder().setRecoveryStarted(recovery));
-    } else if (!isFirstPlacement && !newShards.isEmpty()) {
+    } else if (!isFirstPlacement && !restoredShards.isEmpty()) {
       // A move from storage may give a partition to the holder of its only copy too.
       if (getRestoreSuperstep() == getCheckpointSuperstep()) {
         data.clearPeerCheckpoint();
       }
-      addEvent(
-          timeMs,
-          JobEvent.newBuilder()
-              .setPartitionsMoved(PartitionsMoved.newBuilder().addAllAssignments(newShards)));
+      addMoveEvent(restoredShards, timeMs);
     }
+  }
+
+  private void addMoveEvent(List<ShardAssignment> newShards, long timeMs) {
+    addEvent(
+        timeMs,
+        JobEvent.newBuilder()
+            .setPartitionsMoved(PartitionsMoved.newBuilder().addAllAssignments(newShards)));
   }
 
   /** Replaces a damaged checkpoint by the previous one, or else by the input. */
@@ -720,6 +761,7 @@ public final class ReplicatedJob {
     }
     data.setCheckpoint(manifest)
         .setCheckpointedSuperstepMs(commit.getSuperstepMs())
+        .clearSavedShards()
         .clearHandover();
     // An older peer checkpoint loses its logs now. One of this superstep stays only if it is
     // intact.

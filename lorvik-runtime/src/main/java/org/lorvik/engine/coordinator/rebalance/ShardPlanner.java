@@ -2,6 +2,7 @@ package org.lorvik.engine.coordinator.rebalance;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.lorvik.engine.coordinator.checkpoint.CheckpointTrigger;
 import org.lorvik.engine.coordinator.checkpoint.RedoPredictor;
 import org.lorvik.engine.coordinator.context.ActiveJob;
 import org.lorvik.engine.coordinator.membership.WorkerRegistry;
+import org.lorvik.engine.coordinator.metadata.SavedShards;
 import org.lorvik.engine.coordinator.resource.JobMemory;
 import org.lorvik.engine.job.CheckpointIntervals;
 import org.lorvik.engine.placement.AdopterMap;
@@ -142,13 +144,20 @@ public final class ShardPlanner {
   private Plan placeUnownedPartitions(boolean restoresAll) {
     List<Placement> kept = new ArrayList<>();
     List<Placement> unplaced = new ArrayList<>();
+    List<Placement> saved = new ArrayList<>();
     for (ShardAssignment shard : job.getShards()) {
       Placement run =
           memory.isAbandoned(shard)
               ? new Placement(
                   shard.getFirstPartition(), shard.getPartitionCount(), Placement.NO_WORKER)
               : convertShard(shard);
-      (run.worker() == Placement.NO_WORKER ? unplaced : kept).add(run);
+      boolean isSaved =
+          !restoresAll && SavedShards.findResumedSave(job.getReplicated(), shard).isPresent();
+      (run.worker() != Placement.NO_WORKER ? kept : isSaved ? saved : unplaced).add(run);
+    }
+    saved.sort(Comparator.comparingLong(run -> -sizes.getMemoryBytes(List.of(run))));
+    for (Placement run : saved) {
+      placeWholeRun(run, kept).ifPresentOrElse(kept::add, () -> unplaced.add(run));
     }
     if (job.getShards().isEmpty()) {
       unplaced.add(new Placement(0, job.getGraph().getPartitionCostsCount(), Placement.NO_WORKER));
@@ -169,6 +178,24 @@ public final class ShardPlanner {
                     restoresAll,
                     usesIdleWorkers))
         .orElseGet(() -> new Plan(List.of(), 0, describeFailure(unplaced, kept), lacksDiskSpace()));
+  }
+
+  /** A saved shard's log cannot be split, so it goes to the least busy worker that can hold it. */
+  private Optional<Placement> placeWholeRun(Placement run, List<Placement> kept) {
+    Map<Integer, List<Placement>> runsByWorker = new HashMap<>();
+    listCandidates().forEach(worker -> runsByWorker.put(worker, new ArrayList<>(List.of(run))));
+    kept.forEach(each -> runsByWorker.getOrDefault(each.worker(), new ArrayList<>()).add(each));
+    return runsByWorker.entrySet().stream()
+        .filter(
+            entry ->
+                sizes.getMemoryBytes(entry.getValue())
+                    <= capacities.get(entry.getKey()).getTotalBytes())
+        .min(
+            Comparator.comparingDouble(
+                entry ->
+                    (double) sizes.getCost(entry.getValue())
+                        / capacities.get(entry.getKey()).speed()))
+        .map(entry -> new Placement(run.firstPartition(), run.partitionCount(), entry.getKey()));
   }
 
   /** A share that is small by its discount does not make its owner a joining worker. */
