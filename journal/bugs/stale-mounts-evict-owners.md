@@ -4,4 +4,4 @@
 - **Cause.** A worker that had not used the location had no failure, and so counted as a replacement.
 - **Fix.** The 10 s before an eviction start only once one such worker has repeated the call (`MountWitnesses`). Each failure asks the next one.
 - **Tests.** The restored case `"/output-0/, 1"`. Not reproduced on processes.
-- **Cost and limits.** One more probe before an eviction. This covers I/O errors such as `ESTALE`; if all workers lack a mount or a permission, an idle one still counts as a replacement.
+- **Cost and limits.** One more probe before an eviction. This covers I/O errors such as `ESTALE`, and [permissions](leader-only-permission.md); if all workers lack a mount, an idle one still counts as a replacement.

@@ -248,6 +248,33 @@ class StorageAccessTest {
   }
 
   @Test
+  void permissionThatOnlyLeaderHasEvictsNoWorker() {
+    List<JobData> jobs =
+        runFault(
+            JobData::hasClaim,
+            cluster ->
+                cluster.storage.hostErrorInjector =
+                    (host, location) ->
+                        Optional.of(location)
+                            .filter(_ -> host > 0 && location.contains("/output-0/"))
+                            .map(StorageAccessTest::createDenial));
+
+    assertPaused(jobs, "permission denied");
+    assertThat(jobs.getFirst().getEventTotals().getLostWorkerCount()).isZero();
+  }
+
+  private static IOException createDenial(String location) {
+    return catchIOException(
+        () ->
+            StorageExceptions.runBackend(
+                "access",
+                location,
+                () -> {
+                  throw new AccessDeniedException(location);
+                }));
+  }
+
+  @Test
   void jobCompletesOnOnlyRepairedWorker() {
     List<JobData> jobs =
         runFault(

@@ -103,19 +103,32 @@ public final class AccessFaultDetector extends Detector {
             onReport.accept(recordFault(worker, failure));
           }
         };
+    Runnable probeFileSystem =
+        () ->
+            runProbe(
+                probe -> probe.probeFileSystem(failure),
+                call -> {
+                  isProbing = false;
+                  if (!probeReplacement(incarnation, failure, call)) {
+                    onResult.accept(true);
+                  }
+                },
+                _ -> onResult.accept(false));
     if (isFileSystemFault(failure)) {
-      runProbe(
-          probe -> probe.probeFileSystem(failure),
-          call -> {
-            isProbing = false;
-            if (!probeReplacement(incarnation, failure, call)) {
-              onResult.accept(true);
-            }
-          },
-          _ -> onResult.accept(false));
-    } else {
-      runProbe(probe -> probe.canRepeatRequest(failure), onResult, _ -> onResult.accept(false));
+      probeFileSystem.run();
+      return;
     }
+    boolean isDenied = failure.getAccessError() == Failure.AccessError.DENIED_ACCESS;
+    runProbe(
+        probe -> probe.canRepeatRequest(failure),
+        isAccessible -> {
+          if (isAccessible && isDenied) {
+            probeFileSystem.run();
+          } else {
+            onResult.accept(isAccessible);
+          }
+        },
+        _ -> onResult.accept(false));
   }
 
   /** Records that the last call of {@code worker} has returned without a failure. */
@@ -143,7 +156,8 @@ public final class AccessFaultDetector extends Detector {
 
   /**
    * Starts the series of {@code incarnation} only once a replacement has repeated {@code call},
-   * since an idle worker's mount may have the same fault. Returns false if no probe is needed.
+   * since an idle worker's mount or permissions may have the same fault. Returns false if no probe
+   * is needed.
    */
   private boolean probeReplacement(long incarnation, Failure failure, IoStall.Builder call) {
     List<WorkerInfo> replacements = listReplacements();
