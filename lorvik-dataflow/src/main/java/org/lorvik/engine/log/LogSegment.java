@@ -63,6 +63,19 @@ public final class LogSegment {
     Objects.requireNonNull(entries).put(key, new Entry(content));
   }
 
+  public int getSuperstep() {
+    return superstep;
+  }
+
+  /** Returns the keys in ascending order. */
+  List<Long> listKeys() throws IOException {
+    return loadEntries().keySet().stream().sorted().toList();
+  }
+
+  long getEntrySize(long key) throws IOException {
+    return Objects.requireNonNull(loadEntries().get(key)).size;
+  }
+
   /** May read the index, and throws UncheckedIOException if that fails. */
   public boolean hasEntry(long key) {
     try {
