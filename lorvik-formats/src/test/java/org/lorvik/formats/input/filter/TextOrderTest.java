@@ -1,6 +1,5 @@
 package org.lorvik.formats.input.filter;
 
-import net.jqwik.api.Assume;
 import static dev.hardwood.metadata.PhysicalType.DOUBLE;
 import static dev.hardwood.metadata.PhysicalType.INT64;
 import static dev.hardwood.metadata.RepetitionType.REQUIRED;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import net.jqwik.api.Assume;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -108,7 +108,8 @@ class TextOrderTest {
     String filter = "c>='%s'".formatted(literal.format(format).replace("'", "''"));
     String text = value.format(format);
     // Dzongkha abbreviates a month to its number.
-    Assume.that(text.codePoints().anyMatch(Character::isLetter) || !locale.getLanguage().equals("dz"));
+    Assume.that(
+        text.codePoints().anyMatch(Character::isLetter) || !locale.getLanguage().equals("dz"));
     try {
       assertThat(parseCondition(filter).acceptsValue(text))
           .as("%s for %s in %s", filter, text, locale)
