@@ -9,6 +9,11 @@
     <property name="checks" value="JavadocPackage"/>
     <property name="files" value="/src/test/|/scripts/[^/]+$"/>
   </module>
+  <!-- It implements an interface that Hadoop's client calls under its shaded name. -->
+  <module name="SuppressionSingleFilter">
+    <property name="checks" value="IllegalImport"/>
+    <property name="files" value="/MediaTypeRuntime\.java$"/>
+  </module>
   <module name="SuppressWarningsFilter"/>
   <module name="TreeWalker">
     <module name="SuppressWarningsHolder"/>

@@ -188,6 +188,10 @@ public final class ConnectorStorage extends RemoteStorage {
         if (scheme.equals("har")) {
           return openArchive(new Path(new Path(root), HdfsStorage.toPath(location)));
         }
+        // viewfs: may lead to WebHDFS too.
+        if (scheme.matches("s?webhdfs|viewfs")) {
+          MediaTypeRuntime.installIfAbsent();
+        }
         fileSystem = FileSystem.newInstance(root, configuration);
       } catch (UnsupportedFileSystemException | LinkageError failure) {
         throw createConnectorException(scheme, failure);
