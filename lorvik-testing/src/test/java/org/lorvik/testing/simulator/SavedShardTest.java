@@ -83,6 +83,8 @@ class SavedShardTest {
             cluster -> {
               cutLink(cluster);
               cluster.slowUploads(100 * SECOND);
+              // The evicted worker frees its log once the three files of the save are written.
+              cluster.faults.extendEndTime(400 * SECOND);
               cluster.maxSlowWorkDuration = 100 * SECOND;
               runAfterEvent(cluster, "proposed eviction", () -> cluster.slowUploads(0));
             });
