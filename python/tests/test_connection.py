@@ -7,7 +7,9 @@ import traceback
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from types import SimpleNamespace
 
+import httpx
 import pytest
 
 import lorvik
@@ -139,6 +141,28 @@ def test_reports_wrong_secret(servers: list[ScriptedServer], tmp_path: Path) -> 
 def test_names_each_coordinator_after_timeout(tmp_path: Path) -> None:
     with pytest.raises(lorvik.ClusterUnavailableError, match=r"c0 at .*scripted.*c1 at "):
         submit_job(tmp_path, failover_timeout=0)
+
+
+@pytest.mark.usefixtures("servers")
+@pytest.mark.parametrize("failover_timeout", [10, 30, 60, 120])
+def test_stops_at_failover_timeout_without_responses(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, failover_timeout: int
+) -> None:
+    delays: list[float] = []
+
+    def raise_timeout(*_arguments: object, timeout: httpx.Timeout, **_options: object) -> None:
+        assert timeout.connect is not None
+        delays.append(timeout.connect)
+        message = "timed out"
+        raise httpx.ConnectTimeout(message)
+
+    clock = SimpleNamespace(monotonic=lambda: sum(delays), sleep=delays.append)
+    monkeypatch.setattr("lorvik._connection.time", clock)
+    monkeypatch.setattr(httpx.Client, "request", raise_timeout)
+    with pytest.raises(lorvik.ClusterUnavailableError):
+        submit_job(tmp_path, failover_timeout)
+    # Each of the two coordinators may get one second after the deadline.
+    assert failover_timeout <= sum(delays) <= failover_timeout + 2.1
 
 
 def test_omits_secret_from_cluster_file_error(tmp_path: Path) -> None:

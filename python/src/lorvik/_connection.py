@@ -12,6 +12,7 @@ from lorvik._cluster_file import ClusterFile, Coordinator
 from lorvik._errors import AuthenticationError, ClusterUnavailableError, RequestError
 
 _INITIAL_TIMEOUT_SECONDS = 3.0
+_MIN_RETRY_TIMEOUT_SECONDS = 1.0
 _RETRY_DELAY_SECONDS = 0.1
 
 
@@ -37,13 +38,16 @@ class LeaderConnection:
     ) -> Any:
         """Returns the leader's JSON response, which it may delay by `server_wait_seconds`."""
         start_time = time.monotonic()
+        deadline = start_time + self._failover_timeout
+        min_seconds = _INITIAL_TIMEOUT_SECONDS
         while True:
             # Timeouts grow with the elapsed time, so that a slow leader is eventually awaited.
-            extension = (time.monotonic() - start_time) / 2
-            connect_seconds = _INITIAL_TIMEOUT_SECONDS + extension
-            timeout = httpx.Timeout(connect_seconds + server_wait_seconds, connect=connect_seconds)
+            max_seconds = _INITIAL_TIMEOUT_SECONDS + (time.monotonic() - start_time) / 2
             errors: dict[Coordinator, Exception] = {}
             for coordinator in dict.fromkeys([self._leader, *self._cluster.coordinators]):
+                # The round continues after the deadline, because any coordinator may now lead.
+                seconds = max(min_seconds, min(max_seconds, deadline - time.monotonic()))
+                timeout = httpx.Timeout(seconds + server_wait_seconds, connect=seconds)
                 try:
                     return self._call_coordinator(coordinator, method, path, body, timeout)
                 except (
@@ -54,6 +58,7 @@ class LeaderConnection:
                 ) as error:
                     errors[coordinator] = error
             self._check_retryable(errors, time.monotonic() - start_time)
+            min_seconds = _MIN_RETRY_TIMEOUT_SECONDS
             time.sleep(_RETRY_DELAY_SECONDS)
 
     def _check_retryable(self, errors: dict[Coordinator, Exception], elapsed: float) -> None:

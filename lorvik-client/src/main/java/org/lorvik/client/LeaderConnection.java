@@ -19,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
@@ -105,7 +106,7 @@ final class LeaderConnection {
       Coordinator target = leader;
       boolean isProbed = target == null;
       if (target == null) {
-        target = findLeader(PROBE_TIMEOUT.plus(extension), failures);
+        target = findLeader(getProbeTimeout(elapsed, timeout), failures);
       }
       if (target != null) {
         Duration readTimeout = INITIAL_READ_TIMEOUT.plus(extension);
@@ -129,6 +130,13 @@ final class LeaderConnection {
         Thread.sleep(RETRY_DELAY);
       }
     }
+  }
+
+  /** Grows with {@code elapsed}, but exceeds the rest of {@code timeout} only by its minimum. */
+  static Duration getProbeTimeout(Duration elapsed, Duration timeout) {
+    Duration extended = PROBE_TIMEOUT.plus(elapsed.dividedBy(2));
+    Duration remaining = timeout.minus(elapsed);
+    return Collections.max(List.of(PROBE_TIMEOUT, Collections.min(List.of(extended, remaining))));
   }
 
   private void checkRetryable(
