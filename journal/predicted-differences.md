@@ -35,7 +35,7 @@ The log keeps plain differences, so a replay and a checkpoint are unchanged. Aft
 
 A sender then needs only one rule: a shard gets residuals once it has been a target for four supersteps. A receiver checks that rule, and fails rather than guesses. Without it, 3 of 400 simulator seeds fail; without the history of other chunks, 78 do.
 
-A subscriber asks for residuals only between hosts or with `--delivery late`, and only if half of its memory stays free with the history's 12 bytes per value. It cannot withdraw that request, so a worker that later
+A subscriber asks for residuals only between hosts or with `--delivery late`, and only if half of its memory stays free with the history's 12 bytes per value ([on all its shards and channels](bugs/residual-history-exceeds-memory.md)). It cannot withdraw that request, so a worker that later
 adopts several times its share evicts the history like any other buffer. A sender keeps its history only while a quarter of its memory is free.
 
 ## Result

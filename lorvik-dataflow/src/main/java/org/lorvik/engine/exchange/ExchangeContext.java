@@ -5,11 +5,13 @@ import java.util.stream.Stream;
 import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.compute.message.MessageRun;
+import org.lorvik.engine.graph.PartitionMemory;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.ScratchBuffer;
+import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.ShardAssignment;
 
 /** What the shards of one job on one worker share for their exchange. */
@@ -21,6 +23,7 @@ public final class ExchangeContext implements AutoCloseable {
   public final ScratchBuffer[] scratches;
   public final ScratchBuffer[] secondScratches;
   public final MessageSorter[] sorters;
+  public final ResidualPolicy residualPolicy;
   private final long[] firstVertexIndexes;
   private final long[] firstVertexIds;
   private final boolean canSendEarly;
@@ -28,6 +31,7 @@ public final class ExchangeContext implements AutoCloseable {
   /** Allocates scratch space for each thread of {@code executor}. */
   public ExchangeContext(
       StoredGraph graph,
+      GraphRequirements requirements,
       List<ShardChannel> channels,
       BufferManager bufferManager,
       ParallelExecutor executor) {
@@ -45,6 +49,8 @@ public final class ExchangeContext implements AutoCloseable {
         Stream.generate(() -> new MessageSorter(bufferManager))
             .limit(threadCount)
             .toArray(MessageSorter[]::new);
+    this.residualPolicy =
+        new ResidualPolicy(new PartitionMemory(graph, requirements), channels, bufferManager);
     this.firstVertexIndexes = graph.getFirstVertexIndexes();
     this.firstVertexIds = graph.getIdMap().getFirstIds();
   }

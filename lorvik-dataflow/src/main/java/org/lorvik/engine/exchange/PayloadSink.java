@@ -1,5 +1,6 @@
 package org.lorvik.engine.exchange;
 
+import java.util.List;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.proto.ShardAssignment;
 
@@ -16,5 +17,10 @@ public interface PayloadSink {
   /** Returns whether a sent byte costs more CPU time than its compression, as between hosts. */
   default boolean prefersCompression() {
     return false;
+  }
+
+  /** Returns all shards of the sending worker. Required with {@link #prefersCompression}. */
+  default List<ShardAssignment> getOwnShards() {
+    throw new UnsupportedOperationException("the sink has no placement");
   }
 }

@@ -1,6 +1,7 @@
 package org.lorvik.engine.exchange;
 
 import org.lorvik.engine.compute.BoundChannel;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.graph.SectionTable;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.program.ChannelSpec;
@@ -32,6 +33,13 @@ public abstract class ShardChannel extends BoundChannel {
    */
   public long[] getFirstSlots() {
     throw getSpec().createException("has no export vector");
+  }
+
+  /**
+   * Returns the most memory that a shard with {@code range} needs to send and receive residuals.
+   */
+  public long estimateResidualBytes(PartitionRange range) {
+    return 0;
   }
 
   /** Passes the sections that the channel's exchange indexes to {@code check}. */

@@ -80,8 +80,9 @@ public final class ShardExchange implements AutoCloseable {
   /** Tells each of {@code sources} which of its export slots this shard reads. */
   public void sendSubscriptions(List<ShardAssignment> sources, PayloadSink sink) {
     if (sink.prefersCompression()) {
-      slotExchanges.forEach(SlotExchange::requestResiduals);
+      context.residualPolicy.requestResiduals(shard.getId(), sink.getOwnShards());
     }
+    applyResidualPolicy();
     TransferSender transfers = new TransferSender(context, shard, sink);
     for (ShardAssignment source : transfers.rotateTargets(sources)) {
       transfers.addTransfer(
@@ -139,6 +140,7 @@ public final class ShardExchange implements AutoCloseable {
    * close the payloads that it has consumed.
    */
   public void receiveChunks(List<Chunk> chunks) {
+    applyResidualPolicy();
     exchanges.forEach(exchange -> exchange.receiveChunks(chunks));
   }
 
@@ -170,6 +172,11 @@ public final class ShardExchange implements AutoCloseable {
   @Override
   public void close() {
     exchanges.forEach(ChannelExchange::close);
+  }
+
+  private void applyResidualPolicy() {
+    boolean isAccepted = context.residualPolicy.acceptsResiduals(shard.getId());
+    slotExchanges.forEach(slots -> slots.setAcceptsResiduals(isAccepted));
   }
 
   private void encodeMessages(ExportRequest request) {

@@ -15,8 +15,8 @@ public interface SlotExchange {
   /** Called after the last {@link #addPartition}. */
   void buildInbox(ParallelExecutor executor);
 
-  /** Makes later subscriptions accept residuals, if the channel and the memory allow it. */
-  void requestResiduals();
+  /** Sets whether later subscriptions and inputs accept residuals, if the channel has any. */
+  void setAcceptsResiduals(boolean isAccepted);
 
   /** Returns the chunks that tell {@code source} which of its slots to send. */
   List<Chunk.Builder> planSubscription(ShardAssignment source);

@@ -110,7 +110,9 @@ final class JobContext implements AutoCloseable {
       runners[index] =
           new PartitionRunner(index, graph, instances.get(index), channels, spec.getSeed());
     }
-    this.exchange = new ExchangeContext(graph, channels, bufferManager, executor);
+    this.exchange =
+        new ExchangeContext(
+            graph, ChannelKinds.collectRequirements(schema), channels, bufferManager, executor);
     this.heapRelease =
         RetainedHeap.PROCESS.retainBytes(
             InstanceHeap.getRetainedBytes(configuration.getProgramHeap(), runners.length));

@@ -181,6 +181,7 @@ public final class ShardSet implements AutoCloseable {
     supersteps.clearFailureUnlessOwned(ownShards);
     supersteps.checkUsable();
     JobContext current = openContext(configuration);
+    current.exchange.residualPolicy.setOwnShards(ownShards);
     StateSource checkpoint = openCheckpoint(configuration);
 
     retainPreloads(ownShards);

@@ -2,6 +2,7 @@ package org.lorvik.engine.preparation;
 
 import java.io.IOException;
 import java.util.List;
+import org.lorvik.engine.graph.PartitionMemory;
 import org.lorvik.engine.graph.SectionTable;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.preparation.layout.ExportBuilder;
@@ -10,7 +11,6 @@ import org.lorvik.engine.proto.EdgeDirection;
 import org.lorvik.engine.proto.GraphDescriptor;
 import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.LayoutKey;
-import org.lorvik.engine.proto.LayoutMemory;
 import org.lorvik.engine.proto.PreparedGraph;
 import org.lorvik.engine.proto.SectionKind;
 
@@ -28,23 +28,7 @@ final class PreparedGraphs {
     GraphRequirements requirements = planner.getContext().requirements();
     List<LayoutKey> layoutKeys =
         requirements.getLayoutsList().stream().map(graph::normalizeKey).distinct().toList();
-    List<LayoutKey> edgeLists =
-        requirements.getEdgeListsList().stream()
-            .map(graph::normalizeKey)
-            .flatMap(
-                key ->
-                    StoredGraph.splitDirection(key.getDirection()).stream()
-                        .map(
-                            outOrIn ->
-                                key.toBuilder()
-                                    .setDirection(outOrIn)
-                                    .clearCombined()
-                                    .clearCounted()
-                                    .clearFactored()
-                                    .build()))
-            .distinct()
-            .toList();
-    long bytesPerVertex = (long) Long.BYTES + requirements.getStateBytesPerVertex();
+    PartitionMemory memory = new PartitionMemory(graph, requirements);
     PreparedGraph.Builder result =
         PreparedGraph.newBuilder()
             .setGraphDescriptor(descriptor.toByteString())
@@ -56,64 +40,9 @@ final class PreparedGraphs {
     for (int partition = 0; partition < graph.getPartitionCount(); partition++) {
       result
           .addPartitionCosts(estimateSuperstepCost(graph, layoutKeys, partition))
-          .addPartitionMemoryBytes(
-              estimateMemoryBytes(
-                      graph,
-                      layoutKeys,
-                      edgeLists,
-                      bytesPerVertex,
-                      requirements.getStateBytesPerEdge(),
-                      partition)
-                  + estimateChannelBytes(graph, requirements, partition));
+          .addPartitionMemoryBytes(memory.estimateBytes(partition));
     }
     return result.build();
-  }
-
-  private static long estimateMemoryBytes(
-      StoredGraph graph,
-      List<LayoutKey> layoutKeys,
-      List<LayoutKey> edgeLists,
-      long bytesPerVertex,
-      long bytesPerEdge,
-      int partition) {
-    SectionTable vertices = graph.getAdjacencyTable(EdgeDirection.OUT);
-    long bytes =
-        bytesPerVertex * vertices.getVertexCount(partition)
-            + graph.getIdBytes(partition)
-            + vertices.getSectionBytes(SectionKind.DEGREES, partition);
-    for (LayoutKey key : edgeLists) {
-      SectionTable table = graph.getAdjacencyTable(key.getDirection());
-      bytes +=
-          table.getSectionBytes(SectionKind.DEGREES, partition)
-              + table.getSectionBytes(SectionKind.TARGETS, partition)
-              + bytesPerEdge * table.getElementCount(SectionKind.TARGETS, partition)
-              + (key.getWeighted() ? table.getSectionBytes(SectionKind.WEIGHTS, partition) : 0);
-    }
-    for (LayoutKey key : layoutKeys) {
-      SectionTable table = graph.getLayoutTable(key);
-      bytes +=
-          table.getSectionBytes(SectionKind.EXPORTS, partition)
-              + table.getSectionBytes(SectionKind.ROWS, partition);
-    }
-    return bytes;
-  }
-
-  /** Channels with the same layout share its sections, but each has its own slots and ghosts. */
-  private static long estimateChannelBytes(
-      StoredGraph graph, GraphRequirements requirements, int partition) {
-    long bytes = 0;
-    for (LayoutMemory memory : requirements.getLayoutMemoryList()) {
-      LayoutKey key = graph.normalizeKey(memory.getLayout());
-      SectionTable table = graph.getLayoutTable(key);
-      long slotCount = table.getElementCount(SectionKind.EXPORTS, partition);
-      long ghostCount = table.getElementCount(SectionKind.GHOSTS, partition);
-      long entryCount = table.getElementCount(SectionKind.ROWS, partition);
-      bytes += memory.getBytesPerExportSlot() * slotCount + memory.getBytesPerGhost() * ghostCount;
-      if (key.getDirection() != EdgeDirection.BOTH && !graph.isUndirected()) {
-        bytes += memory.getBytesPerAsymmetricEntry() * entryCount;
-      }
-    }
-    return bytes;
   }
 
   /** Returns a partition's work in a superstep in which every vertex sends on every layout. */

@@ -65,6 +65,11 @@ final class RoundOutput implements PayloadSink, AutoCloseable {
     return peers.prefersCompression();
   }
 
+  @Override
+  public List<ShardAssignment> getOwnShards() {
+    return peers.getOwnShards();
+  }
+
   /** Sends the batches, once {@code sourceShards} have passed all their chunks to this sink. */
   void sendBatches(List<ShardAssignment> sourceShards) {
     // Chunks may have been skipped, and a batch would tell a receiver that none is missing.

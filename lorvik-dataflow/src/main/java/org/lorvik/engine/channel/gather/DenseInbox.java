@@ -15,7 +15,6 @@ import org.lorvik.engine.exchange.Chunk;
 import org.lorvik.engine.exchange.ExchangeContext;
 import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.job.ParallelExecutor;
-import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.WorkingSet;
 import org.lorvik.engine.proto.ShardAssignment;
 
@@ -45,18 +44,16 @@ final class DenseInbox implements AutoCloseable {
   private final int[] firstWindowEntries;
   private final GhostList[] ghostLists;
   private final InboxMemory memory;
-  private final long ghostCount;
   private @Nullable GhostStore store;
   private @Nullable InboxSlots slots;
   private boolean hasValues;
-  // A subscription may be planned beside a superstep. It outlasts its epoch, so this stays true.
+  // A subscription may be planned beside a superstep.
   private volatile boolean acceptsResiduals;
 
   /** Creates an inbox for partitions with at most {@code ghostCount} ghosts in all. */
   DenseInbox(ExchangeContext context, GatherChannel channel, int partitionCount, long ghostCount) {
     this.context = context;
     this.channel = channel;
-    this.ghostCount = ghostCount;
     this.firstSlots = channel.getFirstSlots();
     long slotCount = firstSlots[firstSlots.length - 1];
     this.memory = InboxMemory.fromContext(context);
@@ -109,19 +106,9 @@ final class DenseInbox implements AutoCloseable {
     return getStore().getGhosts(partitionIndex);
   }
 
-  /**
-   * Makes later subscriptions accept residuals, if the store can decode them. Their history cannot
-   * be dropped, so half of the memory must stay free with it and with the ghosts.
-   */
-  void requestResiduals() {
-    long requiredBytes =
-        (long) firstWindowEntries[getWindowCount()] * DifferenceHistory.BYTES_PER_SLOT
-            + ghostCount * BYTES_PER_GHOST;
-    BufferManager manager = context.bufferManager;
-    if (getStore().supportsResiduals()
-        && manager.getUsedBytes() + requiredBytes <= manager.getLimitBytes() / 2) {
-      acceptsResiduals = true;
-    }
+  /** Sets whether later subscriptions and inputs accept residuals, if the store can decode them. */
+  void setAcceptsResiduals(boolean isAccepted) {
+    acceptsResiduals = isAccepted && getStore().supportsResiduals();
   }
 
   /**

@@ -215,7 +215,7 @@ final class ExportVector implements AutoCloseable {
       this.sentType = hasPrevious ? differenceType : Chunk.Type.VALUES;
       this.loggedType = request.logsKeyframe() ? Chunk.Type.VALUES : sentType;
       this.prediction =
-          sentType == Chunk.Type.DIFFERENCES
+          sentType == Chunk.Type.DIFFERENCES && context.residualPolicy.canSendResiduals()
               ? predictor.startPass(request.superstep(), subscribers)
               : null;
       this.needsSecondColumn =

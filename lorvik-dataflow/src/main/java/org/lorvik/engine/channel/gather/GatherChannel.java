@@ -10,6 +10,7 @@ import org.lorvik.engine.exchange.Chunk;
 import org.lorvik.engine.exchange.ExchangeContext;
 import org.lorvik.engine.exchange.ShardChannel;
 import org.lorvik.engine.graph.PartitionLayout;
+import org.lorvik.engine.graph.PartitionRange;
 import org.lorvik.engine.graph.StoredGraph;
 import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferManager;
@@ -88,6 +89,18 @@ public class GatherChannel extends ShardChannel {
   @Override
   public final long[] getFirstSlots() {
     return graph.getFirstSlots(layoutKey);
+  }
+
+  @Override
+  public final long estimateResidualBytes(PartitionRange range) {
+    if (getDifferenceType() != Chunk.Type.DIFFERENCES) {
+      return 0;
+    }
+    long[] firstSlots = getFirstSlots();
+    long ghostCount = graph.getLayoutTable(layoutKey).sumElementCounts(SectionKind.GHOSTS, range);
+    long maxEntryCount = Math.min(ghostCount, firstSlots[firstSlots.length - 1]);
+    long slotCount = firstSlots[range.end()] - firstSlots[range.first()];
+    return (maxEntryCount + slotCount) * DifferenceHistory.BYTES_PER_SLOT;
   }
 
   @Override

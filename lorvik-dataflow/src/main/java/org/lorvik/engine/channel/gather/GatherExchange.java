@@ -62,8 +62,8 @@ public class GatherExchange extends DirectExchange implements SlotExchange {
   }
 
   @Override
-  public final void requestResiduals() {
-    inbox.requestResiduals();
+  public final void setAcceptsResiduals(boolean isAccepted) {
+    inbox.setAcceptsResiduals(isAccepted);
   }
 
   @Override

@@ -22,6 +22,7 @@ import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.DifferenceCodec;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.program.ChannelSpec;
+import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.ShardAssignment;
 
@@ -50,7 +51,12 @@ class ExportVectorTest {
     int slotCount = slotCounts.stream().mapToInt(Integer::intValue).sum();
     try (ParallelExecutor executor = ParallelExecutor.create(random.nextInt(1, 4));
         ExchangeContext context =
-            new ExchangeContext(graph, List.of(channel), bufferManager, executor);
+            new ExchangeContext(
+                graph,
+                GraphRequirements.getDefaultInstance(),
+                List.of(channel),
+                bufferManager,
+                executor);
         DenseInbox inbox =
             new DenseInbox(
                 context,

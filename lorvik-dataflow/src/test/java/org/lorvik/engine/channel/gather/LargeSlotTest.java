@@ -22,6 +22,7 @@ import org.lorvik.engine.memory.DifferenceCodec;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.program.ChannelSpec;
+import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.ShardAssignment;
 
@@ -53,7 +54,12 @@ class LargeSlotTest {
     Random random = new Random(1);
     try (ParallelExecutor executor = ParallelExecutor.create(3);
         ExchangeContext context =
-            new ExchangeContext(graph, List.of(channel), bufferManager, executor);
+            new ExchangeContext(
+                graph,
+                GraphRequirements.getDefaultInstance(),
+                List.of(channel),
+                bufferManager,
+                executor);
         DenseInbox inbox =
             new DenseInbox(
                 context,

@@ -26,6 +26,7 @@ import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.program.ChannelSpec;
+import org.lorvik.engine.proto.GraphRequirements;
 import org.lorvik.engine.proto.LayoutKey;
 import org.lorvik.engine.proto.ShardAssignment;
 
@@ -55,7 +56,9 @@ class ResidualTest {
     GatherChannel channel =
         new GatherChannel(
             0, new ChannelSpec("values", null, key, null, true, false, -1, SHIFT), graph);
-    context = new ExchangeContext(graph, List.of(channel), manager, executor);
+    context =
+        new ExchangeContext(
+            graph, GraphRequirements.getDefaultInstance(), List.of(channel), manager, executor);
     codec = channel.createSlotCodec(context);
     inbox = new DenseInbox(context, channel, 1, ghosts.length);
     inbox.addPartition(0, ghosts);
@@ -137,14 +140,6 @@ class ResidualTest {
     closeChunks(encodings);
   }
 
-  @Test
-  void inboxWithLittleMemoryAcceptsNoResiduals() {
-    manager.setLimitBytes(3 << 20);
-    subscribeInbox();
-
-    assertThat(predictor.startPass(1, List.of(new Subscriber(SHARD, subscription)))).isNull();
-  }
-
   @RepeatedTest(20)
   void alteredResidualsCauseNoAccessOutsideABuffer(RepetitionInfo repetition) {
     Random random = new Random(repetition.getCurrentRepetition());
@@ -198,7 +193,7 @@ class ResidualTest {
   }
 
   private void subscribeInbox() {
-    inbox.requestResiduals();
+    inbox.setAcceptsResiduals(true);
     inbox
         .planSubscription(SHARD)
         .forEach(chunk -> subscription.add(Chunk.takePayload(chunk.buildPayload())));
