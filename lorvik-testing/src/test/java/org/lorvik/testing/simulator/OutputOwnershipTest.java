@@ -345,6 +345,25 @@ class OutputOwnershipTest {
   }
 
   @Test
+  void resubmittedJobDeletesClaimOfEndedJob() throws IOException {
+    submitJob();
+    runEventsUntil(() -> getJob().hasClaim());
+    String claim = OUTPUT + "/" + getJob().getClaim().getDirectoryName();
+    var _ = getLeader().coordinator.cancelJob(getJob().getId());
+    awaitEnd();
+    // This claim stays if the cleanup fails. No sweep is due before the next job's attempts.
+    runEventsUntil(() -> cluster.queue.getTime() > 32 * SECOND);
+    FencedDirectories.createDirectory(files, claim);
+
+    JobSpec spec = getJob().getSpec().toBuilder().clearSubmissionKey().build();
+    runEventsUntil(getLeader().coordinator.submitJob(spec)::isDone);
+    runEventsUntil(() -> ObservedJob.isTerminal(getLastStatus().getState()));
+
+    assertThat(getLastStatus().getId()).isNotEqualTo(getJob().getId());
+    assertThat(getLastStatus().getState()).isEqualTo(JobState.COMPLETED);
+  }
+
+  @Test
   void cancelsJobWhoseOutputHangs() {
     cluster.storage.errorInjector =
         location -> {

@@ -3,10 +3,12 @@ package org.lorvik.engine.coordinator.commit;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import org.lorvik.engine.coordinator.context.ActiveJob;
 import org.lorvik.engine.coordinator.context.LeaderContext;
 import org.lorvik.engine.coordinator.context.Timeouts;
 import org.lorvik.engine.coordinator.failover.JobFailureHandler;
+import org.lorvik.engine.coordinator.metadata.ClusterState;
 import org.lorvik.engine.coordinator.metadata.JobError;
 import org.lorvik.engine.job.Failures;
 import org.lorvik.engine.job.JobFailedException;
@@ -31,6 +33,7 @@ public final class OutputClaimer {
 
   private final ActiveJob job;
   private final LeaderContext context;
+  private final ClusterState cluster;
   private final JobFailureHandler failures;
   private final OutputClaim claim;
   private final OutputPresence presence;
@@ -52,8 +55,10 @@ public final class OutputClaimer {
       String resolvedOutput,
       String resolvedStorage) {}
 
-  public OutputClaimer(ActiveJob job, LeaderContext context, JobFailureHandler failures) {
+  public OutputClaimer(
+      ActiveJob job, LeaderContext context, ClusterState cluster, JobFailureHandler failures) {
     this.job = job;
+    this.cluster = cluster;
     this.context = context;
     this.failures = failures;
     this.presence = new OutputPresence(context.getStorage(), job.getReplicated());
@@ -207,6 +212,11 @@ public final class OutputClaimer {
     OutcomeFile outcomeFile = new OutcomeFile(context, job.getReplicated());
     OutputAccess access =
         new OutputAccess(context.getStorage(), output, job.getLocations().jobDirectory());
+    // The conflict may be the claim of an ended job whose cleanup met an outage.
+    Callable<Boolean> cleanup =
+        conflictCount == 0
+            ? () -> true
+            : StorageSweeper.prepareOutputCleanup(context, cluster, output);
     context
         .getUnguardedScheduler()
         .submitWork(
@@ -214,6 +224,7 @@ public final class OutputClaimer {
             () -> {
               // A consumer may have moved the output of a job that a restored log still queues.
               outcomeFile.checkAbsent();
+              cleanup.call();
               boolean isNewDirectory =
                   access.retryOperation(() -> context.getStorage().getStatus(output).isEmpty());
               presence.checkUnclaimedOutput(hasStarted);

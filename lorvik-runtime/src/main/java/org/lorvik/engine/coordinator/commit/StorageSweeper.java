@@ -17,6 +17,8 @@ import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.OutputClaim;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.FencedDirectories;
+import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.PreparedMove;
 import org.lorvik.storage.Storage;
 
@@ -84,6 +86,30 @@ public final class StorageSweeper {
         }
       } finally {
         storage.deleteRecursively(locations.jobDirectory());
+      }
+      return true;
+    };
+  }
+
+  /** Returns the work that sweeps each ended job that still has a claim in {@code output}. */
+  static Callable<Boolean> prepareOutputCleanup(
+      LeaderContext context, ClusterState cluster, String output) {
+    record Deletion(OutputClaim claim, Callable<Boolean> work) {}
+    Storage storage = context.getStorage();
+    List<Deletion> deletions =
+        cluster.getJobs().stream()
+            .filter(job -> job.hasEnded() && job.getSpec().getOutputLocation().equals(output))
+            .map(job -> new Deletion(context.getOutputClaim(job), prepareDeletion(context, job)))
+            .toList();
+    return () -> {
+      List<FileStatus> claims =
+          deletions.isEmpty()
+              ? List.of()
+              : storage.listByPrefix(output, FencedDirectories.NAME_PREFIX);
+      for (Deletion deletion : deletions) {
+        if (claims.stream().map(FileStatus::getName).anyMatch(deletion.claim()::isOwnDirectory)) {
+          deletion.work().call();
+        }
       }
       return true;
     };

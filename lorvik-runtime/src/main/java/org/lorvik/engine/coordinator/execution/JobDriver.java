@@ -111,7 +111,7 @@ public final class JobDriver {
     this.checkpointDeadlineMillis = lastUnblockedMillis + Timeouts.DRAIN_TIMEOUT_MILLIS;
     this.progress = new ProgressMonitor(context, membership, messages);
 
-    this.claimer = new OutputClaimer(job, context, failures);
+    this.claimer = new OutputClaimer(job, context, cluster, failures);
     this.pinner = new ManifestPinner(job, context, failures);
     this.finisher = new JobFinisher(job, context, membership, failures, messages);
     if (job.getReplicated().getState().getState() == JobState.QUEUED) {
