@@ -15,7 +15,7 @@ A model that listed the promises found them. Another compared each with the code
 | 9 | A doubtful first row of vertex values is data; `0` or `0,1` needs `header` | `HeaderDetector` refuses possible column numbers first. `vertex-values.md` has that case. |
 | 10 | GraphX's `reverse` and `subgraph` have no equivalent | `migration.md` was outdated. It names `--reverse` and `--filter`. |
 | 11 | `JobRequest` needs a scheme, and `JobStatus` has three actions | The Javadoc was outdated. The server accepts absolute paths, and reports six actions. |
-| 12 | `webhdfs:` is a known issue; it works with one more jar | A bug in the code, which `connectors/webhdfs_pauses_forever` shows. The stronger statement stays. |
+| 12 | `webhdfs:` is a known issue; it works with one more jar | A bug in the code, [now fixed](bugs/hadoop-configuration-pauses-forever.md). |
 
 ## Upgrade steps
 

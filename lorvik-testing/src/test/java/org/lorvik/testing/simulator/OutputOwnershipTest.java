@@ -355,7 +355,8 @@ class OutputOwnershipTest {
     runEventsUntil(() -> cluster.queue.getTime() > 32 * SECOND);
     FencedDirectories.createDirectory(files, claim);
 
-    runEventsUntil(getLeader().coordinator.submitJob(getJob().getSpec())::isDone);
+    JobSpec spec = getJob().getSpec().toBuilder().clearSubmissionKey().build();
+    runEventsUntil(getLeader().coordinator.submitJob(spec)::isDone);
     runEventsUntil(() -> ObservedJob.isTerminal(getLastStatus().getState()));
 
     assertThat(getLastStatus().getId()).isNotEqualTo(getJob().getId());
