@@ -31,3 +31,5 @@
 - **Tests.** `inputs/times_still_taken_for_text`; `TextOrderTest` formats random dates in random locales.
 - **Wrong guess.** That `Month.getDisplayName` has every form. Of 1,523 distinct formats, 10 gave a wrong row, mostly by an inflected name, as in Hebrew. With the names from whole dates, 3 remain: Dzongkha months that are numbers in Tibetan digits.
 - **Cost and limits.** A process loads the names of all locales once, when it orders text that has a year or two short numbers and is no known time. That took from 6 s to a minute on an overloaded machine, and about 15 MB of heap. Names that the JDK lacks, and years of other calendars than the Gregorian and the Buddhist, are text.
+
+The property test then failed for Duala, where `may` is October: a date that looked English got no other interpretation. It now does if the other side is not English.

@@ -9,6 +9,7 @@ import java.util.function.IntPredicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,13 +40,18 @@ record LocalizedDate(TimeText time, @Nullable BitSet languages) {
   private static final Pattern YEAR_OR_TWO_NUMBERS =
       Pattern.compile("(?:^| )(?:(?:19|20|25)\\d\\d(?: |$)|\\d\\d? \\D.* \\d\\d(?: |$))");
 
-  /** Returns every interpretation of {@code text} as a date. */
+  /** Returns the interpretation of {@link InformalTimes}, or else those of the month names. */
   static List<LocalizedDate> parseText(String text) {
     TimeText time = InformalTimes.parseText(text);
-    if (time != null || text.length() > MAX_TEXT_LENGTH) {
-      return time == null || time.date().isEmpty()
-          ? List.of()
-          : List.of(new LocalizedDate(time, null));
+    if (time == null) {
+      return parseMonthNames(text);
+    }
+    return time.date().isEmpty() ? List.of() : List.of(new LocalizedDate(time, null));
+  }
+
+  private static List<LocalizedDate> parseMonthNames(String text) {
+    if (text.length() > MAX_TEXT_LENGTH) {
+      return List.of();
     }
     List<MatchResult> matches = MonthNames.TOKEN.matcher(text).results().toList();
     List<String> tokens = matches.stream().map(MonthNames::normalizeToken).toList();
@@ -63,18 +69,29 @@ record LocalizedDate(TimeText time, @Nullable BitSet languages) {
 
   /** Returns whether {@code value} and a literal, in one language, contradict the text order. */
   static boolean contradictsResult(
-      String value, List<LocalizedDate> literals, IntPredicate acceptsOrder, boolean textResult) {
-    return !literals.isEmpty()
-        && parseText(value).stream()
-            .anyMatch(
-                date ->
-                    literals.stream()
-                        .filter(date::sharesLanguage)
-                        .anyMatch(
-                            literal ->
-                                date.differsFrom(literal)
-                                    && acceptsOrder.test(date.time.compareTime(literal.time))
-                                        != textResult));
+      String value,
+      String literal,
+      List<LocalizedDate> literalDates,
+      IntPredicate acceptsOrder,
+      boolean textResult) {
+    List<LocalizedDate> valueDates = literalDates.isEmpty() ? List.of() : parseText(value);
+    for (LocalizedDate date : addOtherLanguages(value, valueDates)) {
+      for (LocalizedDate literalDate : addOtherLanguages(literal, literalDates)) {
+        if (date.sharesLanguage(literalDate)
+            && date.differsFrom(literalDate)
+            && acceptsOrder.test(date.time.compareTime(literalDate.time)) != textResult) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** An English name may denote another month elsewhere: in Duala, "may" is October. */
+  private static List<LocalizedDate> addOtherLanguages(String text, List<LocalizedDate> dates) {
+    return dates.isEmpty() || dates.getFirst().languages != null
+        ? dates
+        : Stream.concat(dates.stream(), parseMonthNames(text).stream()).toList();
   }
 
   private boolean sharesLanguage(LocalizedDate other) {

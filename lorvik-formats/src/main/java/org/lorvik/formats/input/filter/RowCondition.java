@@ -294,7 +294,8 @@ public final class RowCondition {
         (value, textResult) -> {
           if (!hasStringIds
               && !value.equals(literal)
-              && LocalizedDate.contradictsResult(value, literalDates, acceptsOrder, textResult)) {
+              && LocalizedDate.contradictsResult(
+                  value, literal, literalDates, acceptsOrder, textResult)) {
             throw createOrderError(value, literal);
           }
           return textResult;
