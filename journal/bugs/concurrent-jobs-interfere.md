@@ -8,4 +8,4 @@ Model testers listed these as leads. None was reproduced on real processes for i
 | A limited job evicted a worker that lacks a mount, got it back, and evicted it again. | Another job's workers counted as replacements. | Only the job's own and the free ones count, so it pauses until there is one. | `SharingTest.limitedJobKeepsFaultyWorkerUntilAnotherIsFree` |
 | A hung worker was never evicted. | The healthy workers had to meet the minimum of every active job. | Only that worker's job counts. | `FailurePolicyTest.minimumOfOneJobProtectsOnlyItsOwnStalledWorker` |
 
-**Cost and limits.** A background thread returns its result through one more thread switch, so a single job keeps the compute thread. A job that is paused for a faulty worker preempts no other job for a replacement.
+**Cost and limits.** A background thread returns its result through one more thread switch, so a single job keeps the compute thread. The workers of a lower priority [count as replacements too](allocator-ignores-blocklist.md).

@@ -447,20 +447,7 @@ class SharingTest {
             List.of(
                 new Submission(LONG_JOB.withMinSuperstepMillis(4000), 3),
                 new Submission(SHORT_JOB, 1)),
-            new Step(
-                hasSuperstep(1, 3),
-                each -> {
-                  int faultyHost = findOwner(each, 1).host;
-                  each.expectedEvictionCause = "that the leader can";
-                  each.storage.hostErrorInjector =
-                      (host, location) ->
-                          Optional.of(location)
-                              .filter(_ -> host == faultyHost && location.contains("/output-1/"))
-                              .map(
-                                  _ ->
-                                      new FileSystemFaultException(
-                                          location, 0, 0, "Stale file handle", null));
-                }),
+            new Step(hasSuperstep(1, 3), each -> injectStaleOutput(each, 1)),
             new Step(
                 each -> getStatus(each, 0).getState() == JobState.WRITING_OUTPUT,
                 each -> {
@@ -470,6 +457,87 @@ class SharingTest {
 
     assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2);
     assertThat(cluster.evictionCauses).hasSize(1);
+  }
+
+  @Test
+  void limitedJobPreemptsForReplacementOfFaultyWorker() {
+    Cluster cluster =
+        runJobs(
+            List.of(
+                new Submission(LONG_JOB.withMinSuperstepMillis(7000), 3),
+                new Submission(SHORT_JOB, 1, 1, LATE_SUBMISSION_TIME)),
+            new Step(hasSuperstep(1, 3), each -> injectStaleOutput(each, 1)),
+            new Step(
+                hasState(1, JobState.COMPLETED),
+                each -> assertThat(getStatus(each, 0).getSuperstep()).isLessThan(10)));
+
+    assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2);
+    assertThat(cluster.evictionCauses).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void limitedJobLeavesWorkerThatReceivesNoLargeMessage(boolean hasFreeWorker) {
+    Cluster cluster =
+        runJobs(
+            each -> each.expectedEvictionCause = "no large messages",
+            List.of(
+                new Submission(LONG_JOB.withMinSuperstepMillis(6000), hasFreeWorker ? 2 : 3),
+                new Submission(SHORT_JOB, 0, 1, LATE_SUBMISSION_TIME)),
+            new Step(
+                each -> !listAllocatedWorkers(each, 1).isEmpty(),
+                each -> listAllocatedWorkers(each, 1).getFirst().dropsLargeMessages = true),
+            new Step(
+                each -> each.queue.getTime() > 90 * SECOND,
+                each -> {
+                  assertThat(each.getEventCount("START_LINK_QUARANTINE")).isOne();
+                  assertThat(getStatus(each, 0).getState()).isEqualTo(JobState.RUNNING);
+                  assertThat(getStatus(each, 1).getState())
+                      .isEqualTo(hasFreeWorker ? JobState.COMPLETED : JobState.PAUSED);
+                  assertThat(getStatus(each, 1).getReason().contains("on the blocklist"))
+                      .isEqualTo(!hasFreeWorker);
+                }),
+            new Step(
+                hasState(1, JobState.COMPLETED),
+                each -> each.workers.forEach(worker -> worker.dropsLargeMessages = false)));
+
+    assertThat(cluster.eventCounts).containsEntry("COMPLETED", 2);
+  }
+
+  /** A job without a log cannot end its epoch for the exchange, which must not block the queue. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void runningJobExchangesBlockedWorkerWithoutShards(int checkpointInterval) {
+    Scenario.JobPlan plan =
+        Scenario.JobPlan.createDefault(WORKLOAD, checkpointInterval).withMinSuperstepMillis(5000);
+    List<WorkerNode> faultyWorkers = new ArrayList<>();
+    Cluster cluster =
+        runJobs(
+            each -> each.expectedEvictionCause = "no large messages",
+            List.of(
+                new Submission(LONG_JOB.withMinSuperstepMillis(4000), 2),
+                new Submission(plan, 0, 2, LATE_SUBMISSION_TIME),
+                new Submission(SHORT_JOB, 0, 1, 2 * LATE_SUBMISSION_TIME)),
+            new Step(
+                each -> listAllocatedWorkers(each, 1).size() == 2,
+                each -> {
+                  faultyWorkers.add(listAllocatedWorkers(each, 1).getFirst());
+                  faultyWorkers.getFirst().dropsLargeMessages = true;
+                }),
+            new Step(
+                hasSuperstep(1, 0),
+                each -> assertThat(listAllocatedWorkers(each, 1)).containsAll(faultyWorkers)),
+            new Step(
+                each -> each.jobs.get(2).hasEnded(),
+                each -> {
+                  assertThat(getStatus(each, 1).getState()).isEqualTo(JobState.RUNNING);
+                  assertThat(listAllocatedWorkers(each, 1)).hasSize(2);
+                  assertThat(listAllocatedWorkers(each, 1).containsAll(faultyWorkers))
+                      .isEqualTo(checkpointInterval == 0);
+                  faultyWorkers.getFirst().dropsLargeMessages = false;
+                }));
+
+    assertThat(cluster.eventCounts).containsEntry("COMPLETED", 3);
   }
 
   @Test
@@ -486,6 +554,27 @@ class SharingTest {
         new Step(
             hasState(0, JobState.COMPLETED).or(hasState(1, JobState.COMPLETED)),
             each -> assertThat(each.queue.getTime()).isLessThan(20 * SECOND)));
+  }
+
+  private static void injectStaleOutput(Cluster cluster, int jobIndex) {
+    int faultyHost = findOwner(cluster, jobIndex).host;
+    cluster.expectedEvictionCause = "that the leader can";
+    cluster.storage.hostErrorInjector =
+        (host, location) ->
+            Optional.of(location)
+                .filter(_ -> host == faultyHost && location.contains("/output-" + jobIndex + "/"))
+                .map(_ -> new FileSystemFaultException(location, 0, 0, "Stale file handle", null));
+  }
+
+  private static List<WorkerNode> listAllocatedWorkers(Cluster cluster, int jobIndex) {
+    List<Long> incarnations =
+        cluster.log.takeSnapshot().getAllocationsList().stream()
+            .filter(each -> each.getJobId().equals(getStatus(cluster, jobIndex).getId()))
+            .flatMap(each -> each.getIncarnationsList().stream())
+            .toList();
+    return cluster.workers.stream()
+        .filter(worker -> incarnations.contains(worker.incarnation))
+        .toList();
   }
 
   private static WorkerNode findOwner(Cluster cluster, int jobIndex) {

@@ -423,6 +423,11 @@ public final class JobDriver {
     return canEndWork() && (hasVacatedWorkers() || isInterrupted || isBlocked() || isStalled());
   }
 
+  /** Returns whether the job can release workers without shards, at the cost of running tasks. */
+  public boolean canReleaseBlockedWorkers() {
+    return !job.isOutcomeProposed() && (epochs == null || epochs.canEndEpoch());
+  }
+
   /** Returns whether another job can use the workers without any loss of this one's results. */
   private boolean canEndWork() {
     return finisher.isPublicationPaused()
@@ -444,6 +449,7 @@ public final class JobDriver {
   private boolean areTasksHung() {
     return (isOutputHung && !job.getSpec().hasRun())
         || isWaitingForInput()
+        || membership.areAllBlocked(job.getReplicated())
         || (waitError.isPresent() && isStalled());
   }
 

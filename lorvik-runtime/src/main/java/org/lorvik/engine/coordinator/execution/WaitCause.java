@@ -10,11 +10,13 @@ public enum WaitCause {
   TOO_FEW_WORKERS,
   /** It has tasks or partitions to place, and every worker is draining. */
   DRAINING_WORKERS,
+  /** It has tasks or partitions to place, and only other jobs' workers are not on the blocklist. */
+  BLOCKED_WORKERS,
   /** None of its workers can read its input, and another one has yet to try. */
   UNFIT_WORKERS,
   /** Its output's storage is absent, unreachable or hung, or refuses the publication. */
   OUTPUT,
-  /** Its tasks hang in its input, or find a server that holds only the input unavailable. */
+  /** Its tasks hang in its input, or a server that holds only its input or jar is unavailable. */
   INPUT,
   /** Its tasks or partitions fit into neither the memory nor the disks. */
   MEMORY,
@@ -26,7 +28,7 @@ public enum WaitCause {
   /** Returns whether further or other workers may end the wait. */
   public boolean needsWorkers() {
     return switch (this) {
-      case TOO_FEW_WORKERS, DRAINING_WORKERS, UNFIT_WORKERS, MEMORY -> true;
+      case TOO_FEW_WORKERS, DRAINING_WORKERS, BLOCKED_WORKERS, UNFIT_WORKERS, MEMORY -> true;
       case NONE, OUTPUT, INPUT, HEAP, BACKOFF -> false;
     };
   }

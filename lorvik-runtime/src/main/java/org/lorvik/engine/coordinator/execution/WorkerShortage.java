@@ -14,6 +14,10 @@ public record WorkerShortage(ReplicatedJob job, WorkerRegistry membership) {
     if (membership.getLiveCount(job) < job.getMinWorkerCount()) {
       return WaitCause.TOO_FEW_WORKERS;
     }
+    // A task on a blocked worker may never return, so it does not count as placed.
+    if (membership.areAllBlocked(job) && (!job.hasGraph() || needsPlacement.getAsBoolean())) {
+      return WaitCause.BLOCKED_WORKERS;
+    }
     return membership.areAllDraining(job) && needsPlacement.getAsBoolean()
         ? WaitCause.DRAINING_WORKERS
         : WaitCause.NONE;
@@ -34,6 +38,8 @@ public record WorkerShortage(ReplicatedJob job, WorkerRegistry membership) {
               membership.areAllDraining()
                   ? "every live worker is draining"
                   : "every worker that is allocated to this job is draining";
+          case BLOCKED_WORKERS ->
+              "every worker that is allocated to this job is on the blocklist or draining";
           default -> "";
         };
     return JobError.fromOptionalMessage(ErrorCode.INSUFFICIENT_WORKERS, message);

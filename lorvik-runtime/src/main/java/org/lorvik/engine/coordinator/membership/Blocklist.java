@@ -38,6 +38,10 @@ public final class Blocklist {
     return expiryMillisByEntry.containsKey(new Entry(workerId, reason));
   }
 
+  boolean isEmpty() {
+    return expiryMillisByEntry.isEmpty();
+  }
+
   public void blockWorker(String workerId, Reason reason, long expiryMillis) {
     if (expiryMillisByEntry.put(new Entry(workerId, reason), expiryMillis) == null) {
       publishChange(reason, Command.newBuilder().setStartLinkQuarantine(workerId));

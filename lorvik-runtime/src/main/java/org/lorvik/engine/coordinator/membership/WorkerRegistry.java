@@ -2,10 +2,12 @@ package org.lorvik.engine.coordinator.membership;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lorvik.engine.coordinator.context.LeaderContext;
 import org.lorvik.engine.coordinator.context.Timeouts;
@@ -128,16 +130,46 @@ public final class WorkerRegistry {
     return filterUsableWorkers(getLiveWorkers(job));
   }
 
-  /** Like {@link #getUsableWorkers()}, among the workers of {@code job} and the free ones. */
+  /** Like {@link #getUsableWorkers()}, among those that {@code job} has, may get or may preempt. */
   public List<WorkerInfo> getObtainableWorkers(ReplicatedJob job) {
     return filterUsableWorkers(
+        getLiveWorkers().stream().filter(worker -> isObtainable(job, worker)).toList());
+  }
+
+  private boolean isObtainable(ReplicatedJob job, WorkerInfo worker) {
+    ReplicatedJob other = cluster.getAllocations().findJobOfWorker(worker.getIncarnation());
+    return cluster.getAllocations().allowsWorker(job, worker.getIncarnation())
+        || other == null
+        || other.getPriority() < job.getPriority();
+  }
+
+  /**
+   * Returns the incarnations that the blocklist excludes in favor of another live worker. The
+   * result has no draining worker, and does not change with a reconnection.
+   */
+  public Set<Long> getBlockedWorkers() {
+    if (blocklist.isEmpty()) {
+      return Set.of();
+    }
+    List<WorkerInfo> workers =
         getLiveWorkers().stream()
-            .filter(
-                worker ->
-                    cluster.getAllocations().allowsWorker(job, worker.getIncarnation())
-                        || cluster.getAllocations().findJobOfWorker(worker.getIncarnation())
-                            == null)
-            .toList());
+            .filter(worker -> !cluster.isDraining(worker.getIncarnation()))
+            .toList();
+    Set<Long> incarnations = new HashSet<>();
+    workers.forEach(worker -> incarnations.add(worker.getIncarnation()));
+    blocklist.filterWorkers(workers).forEach(each -> incarnations.remove(each.getIncarnation()));
+    return incarnations;
+  }
+
+  /** Returns whether {@code job} has blocked workers, and otherwise only draining ones. */
+  public boolean areAllBlocked(ReplicatedJob job) {
+    Set<Long> blockedWorkers =
+        cluster.getAllocations().hasWorkerList(job) ? getBlockedWorkers() : Set.of();
+    return !blockedWorkers.isEmpty()
+        && !areAllDraining(job)
+        && getLiveWorkers(job).stream()
+            .map(WorkerInfo::getIncarnation)
+            .allMatch(worker -> blockedWorkers.contains(worker) || cluster.isDraining(worker));
   }
 
   private List<WorkerInfo> filterUsableWorkers(List<WorkerInfo> workers) {

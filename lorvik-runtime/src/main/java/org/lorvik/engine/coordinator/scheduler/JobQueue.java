@@ -108,6 +108,7 @@ final class JobQueue {
         driver.needsWorkersForCheckpoint(),
         cause,
         driver.findUnfitWorkers(cause),
+        driver.canReleaseBlockedWorkers(),
         driver.allowsBackfill(),
         driver.hasYieldBackoffEnded(),
         driver.findDiskFailureMillis());
@@ -123,6 +124,7 @@ final class JobQueue {
         /* needsCheckpoint= */ false,
         new WorkerShortage(job, membership).findCause(() -> true),
         /* unfitWorkers= */ Set.of(),
+        /* canReleaseBlockedWorkers= */ true,
         /* allowsBackfill= */ false,
         /* mayPreempt= */ true,
         /* diskFailureMillis= */ null);

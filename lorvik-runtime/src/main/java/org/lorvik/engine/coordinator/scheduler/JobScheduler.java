@@ -154,7 +154,12 @@ public final class JobScheduler {
       workersByJob.put(job, collectIncarnations(membership.getLiveWorkers(job)));
     }
     Optional<Grant> grant =
-        new WorkerAllocator(entries, listPreferredWorkers(), cluster::isDraining, workersByJob)
+        new WorkerAllocator(
+                entries,
+                listPreferredWorkers(),
+                cluster::isDraining,
+                membership.getBlockedWorkers(),
+                workersByJob)
             .findGrant();
     setWaitErrors(entries, grant);
     List<QueueEntry> suspendedEntries =
@@ -179,11 +184,16 @@ public final class JobScheduler {
     if (!grant.victims().stream().allMatch(victim -> canYieldTo(victim, grant))) {
       return;
     }
-    if (!grant
-        .incarnations()
-        .containsAll(workersByJob.getOrDefault(grant.entry().job(), Set.of()))) {
+    Set<Long> releasedWorkers =
+        new HashSet<>(workersByJob.getOrDefault(grant.entry().job(), Set.of()));
+    releasedWorkers.removeAll(grant.incarnations());
+    if (!releasedWorkers.isEmpty()) {
       JobDriver driver = getDriver(grant.entry());
-      if (!driver.canYieldWorkers(/* isInterrupted= */ false)) {
+      boolean canRelease =
+          membership.getBlockedWorkers().containsAll(releasedWorkers)
+              ? driver.canReleaseBlockedWorkers()
+              : driver.canYieldWorkers(/* isInterrupted= */ false);
+      if (!canRelease) {
         return;
       }
       driver.yieldWorkers();

@@ -13,6 +13,7 @@ import org.lorvik.engine.coordinator.metadata.ReplicatedJob;
  * @param needsDrain whether the job needs its draining owners and a successor for them
  * @param needsCheckpoint whether it needs its minimum of workers for a suspension or a hold
  * @param unfitWorkers the incarnations that are of no use to it, and own none of its shards
+ * @param canReleaseBlockedWorkers whether it can now exchange those that own none of its shards
  * @param allowsBackfill whether it has been blocked for so long that any job may have its workers
  * @param mayPreempt false during the backoff after a yield that the job's own pause has caused
  * @param diskFailureMillis when it last ran, if a disk lacked space for its jar or its spill file
@@ -27,6 +28,7 @@ record QueueEntry(
     boolean needsCheckpoint,
     WaitCause cause,
     Set<Long> unfitWorkers,
+    boolean canReleaseBlockedWorkers,
     boolean allowsBackfill,
     boolean mayPreempt,
     @Nullable Long diskFailureMillis) {

@@ -14,8 +14,8 @@ import org.lorvik.engine.coordinator.metadata.ReplicatedJob;
 
 /**
  * Finds the next change of the workers' allocation, as a pure function. An active job keeps all its
- * workers or becomes inactive, except that it exchanges unfit ones. No job starts or grows while
- * one of a higher rank waits for workers.
+ * workers or becomes inactive, except that it exchanges unfit and blocked ones. No job starts or
+ * grows while one of a higher rank waits for workers.
  */
 final class WorkerAllocator {
   /** {@code entry} gets {@code incarnations}, once each of {@code victims} has yielded its own. */
@@ -24,6 +24,7 @@ final class WorkerAllocator {
   private final List<QueueEntry> queue;
   private final List<Long> liveWorkers;
   private final LongPredicate isDraining;
+  private final Set<Long> blockedWorkers;
   private final Map<QueueEntry, Set<Long>> workersByEntry = new LinkedHashMap<>();
 
   /**
@@ -31,16 +32,19 @@ final class WorkerAllocator {
    *
    * @param queue the entries in rank order
    * @param liveWorkers the incarnations, the preferred ones first
+   * @param blockedWorkers the incarnations that a job gets only in addition to a usable one
    * @param workersByJob the live workers of each active job
    */
   WorkerAllocator(
       List<QueueEntry> queue,
       List<Long> liveWorkers,
       LongPredicate isDraining,
+      Set<Long> blockedWorkers,
       Map<ReplicatedJob, Set<Long>> workersByJob) {
     this.queue = queue;
     this.liveWorkers = liveWorkers;
     this.isDraining = isDraining;
+    this.blockedWorkers = blockedWorkers;
     for (QueueEntry entry : queue.reversed()) {
       if (entry.isActive()) {
         workersByEntry.put(entry, workersByJob.getOrDefault(entry.job(), Set.of()));
@@ -72,6 +76,9 @@ final class WorkerAllocator {
     ReplicatedJob job = entry.job();
     Set<Long> selected = new LinkedHashSet<>(getWorkers(entry));
     selected.removeAll(entry.unfitWorkers());
+    if (entry.canReleaseBlockedWorkers()) {
+      selected.removeAll(blockedWorkers);
+    }
     Set<Long> owners = job.getOwners();
     liveWorkers.stream().filter(owners::contains).forEach(selected::add);
     List<QueueEntry> others = new ArrayList<>(workersByEntry.keySet());
@@ -94,7 +101,7 @@ final class WorkerAllocator {
         addFreeWorkers(entry, selected, others);
       }
     }
-    // The job keeps the unfit workers that have no replacement.
+    // The job keeps the unfit and blocked workers that have no replacement.
     for (long worker : getWorkers(entry)) {
       if (countMissingWorkers(job, selected) > 0 || isDraining.test(worker)) {
         selected.add(worker);
@@ -102,7 +109,13 @@ final class WorkerAllocator {
     }
     if (others.isEmpty() && !job.hasWorkerLimit()) {
       selected.addAll(liveWorkers);
-    } else if (!selected.stream().allMatch(isDraining::test)) {
+    } else if (selected.stream().anyMatch(this::acceptsWork)) {
+      // Blocked workers fill the remaining slots, for the minimum and as a last resort for memory.
+      addWorkers(
+          selected,
+          others,
+          worker -> blockedWorkers.contains(worker) && !entry.unfitWorkers().contains(worker),
+          countMissingWorkers(job, selected));
       // Draining workers count towards the minimum, as they do for a job that has all workers.
       addWorkers(selected, others, isDraining, job.getMinWorkerCount() - selected.size());
     }
@@ -119,7 +132,9 @@ final class WorkerAllocator {
     boolean lacksMinimum = selected.size() < entry.job().getMinWorkerCount();
     if (entry.isUrgent()
         && entry.canInterrupt(other)
-        && ((hasUsableWorker && selected.stream().allMatch(isDraining::test))
+        && ((hasUsableWorker
+                && selected.stream().noneMatch(this::acceptsWork)
+                && countMissingWorkers(entry.job(), selected) > 0)
             || (entry.needsCheckpoint() && lacksMinimum))) {
       return true;
     }
@@ -129,7 +144,11 @@ final class WorkerAllocator {
   }
 
   private boolean isUsable(QueueEntry entry, long worker) {
-    return !isDraining.test(worker) && !entry.unfitWorkers().contains(worker);
+    return acceptsWork(worker) && !entry.unfitWorkers().contains(worker);
+  }
+
+  private boolean acceptsWork(long worker) {
+    return !isDraining.test(worker) && !blockedWorkers.contains(worker);
   }
 
   /** Adds usable workers that none of {@code others} has, up to the job's limit. */
