@@ -19,6 +19,7 @@ import org.lorvik.engine.coordinator.execution.ExecutionState.Initializing;
 import org.lorvik.engine.coordinator.execution.ExecutionState.Planning;
 import org.lorvik.engine.coordinator.execution.ExecutionState.Preparing;
 import org.lorvik.engine.coordinator.failover.FailureHandler;
+import org.lorvik.engine.coordinator.failover.InputOutage;
 import org.lorvik.engine.coordinator.failover.JobFailureHandler;
 import org.lorvik.engine.coordinator.health.ProgressMonitor;
 import org.lorvik.engine.coordinator.membership.WorkerRegistry;
@@ -289,10 +290,11 @@ public final class JobDriver {
   }
 
   private boolean isWaitingForInput() {
-    return !job.getReplicated().hasGraph()
-        && isActive()
+    InputOutage outage = failures.getInputOutage();
+    // Unlike a hung task, a hung load keeps memory that the next job cannot account for.
+    return isActive()
         && showsOwnPause()
-        && failures.getInputOutage().isOngoing();
+        && (job.getReplicated().hasGraph() ? outage.hasFailedRequest() : outage.isOngoing());
   }
 
   private WaitCause findWorkerLimitation() {

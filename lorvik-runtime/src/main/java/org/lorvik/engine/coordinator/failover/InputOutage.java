@@ -1,6 +1,7 @@
 package org.lorvik.engine.coordinator.failover;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.lorvik.engine.coordinator.health.WorkerStallDetector;
 import org.lorvik.engine.job.ResolvedLocations;
 import org.lorvik.engine.proto.Failure;
@@ -8,7 +9,7 @@ import org.lorvik.engine.proto.JobSpec;
 import org.lorvik.storage.InputNames;
 import org.lorvik.storage.Locations;
 
-/** Detects that a job's tasks wait for its inputs, which other jobs may not need. */
+/** Detects that a job waits for its inputs or its jar, which other jobs may not need. */
 public final class InputOutage {
   private final List<String> prefixes;
   private final String clusterServer;
@@ -17,12 +18,18 @@ public final class InputOutage {
 
   InputOutage(JobSpec spec, String storageLocation, WorkerStallDetector stalls) {
     this.prefixes =
-        ResolvedLocations.listInputs(spec).stream()
+        Stream.concat(
+                ResolvedLocations.listInputs(spec).stream(),
+                Stream.of(spec.getRun().getProgram().getJarLocation()))
             .filter(location -> !location.isEmpty())
             .map(InputNames::getFixedPrefix)
             .toList();
     this.clusterServer = Locations.getServer(storageLocation);
     this.stalls = stalls;
+  }
+
+  public boolean hasFailedRequest() {
+    return hasFailedRequest;
   }
 
   public boolean isOngoing() {

@@ -140,8 +140,12 @@ public final class JobFailureHandler {
   public <T> void runLeaderWork(Callable<T> work, Consumer<T> onSuccess, String pausePrefix) {
     context.runWithRetries(
         work,
-        onSuccess,
+        result -> {
+          inputOutage.clearFailures();
+          onSuccess.accept(result);
+        },
         (failure, isRetried) -> {
+          inputOutage.recordFailure(failure);
           // A job with a stage has read its jar before.
           handleError(
               isRetried && (job.getReplicated().hasStage() || !inputs.isUnusableInput(failure))
@@ -225,6 +229,10 @@ public final class JobFailureHandler {
     shardExits.observeMessage(worker.getIncarnation(), message);
     ownerAccess.observeRetry(worker, message.getFailure(), this::handleAccessFault);
     ownerAccess.observeProgress(worker, message);
+    if (message.hasLoaded() || message.hasSuperstepDone()) {
+      inputOutage.clearFailures();
+    }
+    inputOutage.recordFailure(message.getFailure());
   }
 
   /** Handles a failure that has stopped an owner after {@code recordCount} supersteps. */
