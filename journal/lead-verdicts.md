@@ -76,5 +76,19 @@ Model testers listed the first table's at `594b93c` as possible losses or wrong 
 | A queued job of an earlier release gets the new partition count and input rules | [It now fails](bugs/upgrade-changes-queued-jobs.md) where they may differ |
 | `ResponseValidator` fails every S3 read behind a proxy that omits `Content-Length` | True, and no regression: with chunked responses to `GetObject`, `950fe023` pauses the job too, with a `NullPointerException`. No wrong answer. Not fixed |
 | Resolving the automounter's keys triggers every mount at the start | True by reading, and [fixed](bugs/hung-mount-blocks-start.md). No automounter ran |
+| A `pagerank` on string ids that is upgraded during "build rows" fails | Not reproduced from 950fe023, in id order (`operator/upgrade_in_rows_of_string_ids`) or clustered with a source file. The job imports again, since its graph has no edge lists, and completes: its restart stage has the versions of its files. |
 | A paused job blocks the queue if its input's share is unmounted | [Reproduced and open](bugs/remote-output-blocks-queue.md) (`sharing/unmounted_input_blocks_queue`) |
 | Concurrent jobs share the master thread; a limited job evicts its worker repeatedly, or shields another job's hung worker | All were real, and [are fixed](bugs/concurrent-jobs-interfere.md) |
+
+| Lead about inputs | Verdict |
+|---|---|
+| `**` matches one level | [Reproduced and fixed](bugs/recursive-glob-matches-one-level.md) |
+| A repeated `--param` | [Reproduced and fixed](bugs/repeated-param.md) |
+| Reversed host names in URLs, or as a minority | [Reproduced and fixed](bugs/reversed-host-names-merge.md), down to about 2% of the ids |
+| The label `NA` among dates | [Reproduced and fixed](bugs/null-labels-merge-into-one-vertex.md) |
+| The label `NA` in a file like a job's output | [The same bytes are a valid output](bugs/null-labels-merge-into-one-vertex.md) |
+| A zeroed last gzip member | [Reproduced and fixed](bugs/zeroed-snappy-file-skipped.md), unless the file ends at a block like a padded one |
+| `skip_lines` on a divided file of words | [The same bytes are two files with different titles](bugs/divided-file-loses-declarations.md) |
+| An old graph without a recorded direction has some undirected edges | Its manifest and edges equal those of a directed graph with reciprocal links: the rows `1,2,Undirected` and `2,3,Directed` were stored like `1 2`, `2 1` and `2 3`. Refusing both would refuse almost every old web graph. |
+| A restarted update reads a formerly empty change list | [Reproduced and fixed](bugs/restart-reads-changed-input.md) |
+| `S3Download` ignores `Content-Range` | [Reproduced and fixed](bugs/s3-content-range-ignored.md) |

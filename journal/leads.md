@@ -7,18 +7,12 @@ Models found these by reading the code, or saw them once. The README's known iss
 - Seen once, on 192e909d: the job of `connectors/s3_hung_upload` was `COMPLETED` 76 s after the test had sent SIGSTOP to its S3 server. The output was not checked, nor whether the server was
   still stopped. The job needs about that time under load, so the server may have been resumed, but no sender of SIGCONT is known. In 16 further runs, with the stop during the upload or
   the publication, the job paused. The test now reports such a completion as a violation if the server is still stopped.
-- `S3Download` ignores a response's `Content-Range`, so it would accept another range than the requested one.
-- A repeated `--param` keeps its last value without a warning.
-- `**` in a glob matches only one directory level.
-- Reversed host names still merge under `--by domain` if they are a minority of the ids, or are in URLs.
-- The label `NA` merges vertices among labels that are dates, and in a file that has the name and form of a job's output.
-- A zeroed last member of a gzip file looks like padding. `skip_lines` drops rows of a divided file whose ids and title are all words.
-- An earlier release's graph without a recorded direction counts as directed in `graph update` if only some of its edges are undirected.
-- A restarted `graph update` reads a change list that was an empty write at its first start.
 
 ## Failed jobs and dead processes
 
 - A `pagerank` on string ids that is upgraded during "build rows" must import again, and fails, since its graph has no edge lists.
+- A job that release 950fe023 accepted has no storage location in its claim or the claim's name, so a copy of its cluster takes the original's claim for its own. When the job ends in the copy, that
+  deletes the claim or its staged files, and the original's job fails. Both may also stage and publish in one claim. The claim of a partial output stays. Read in `ClaimOwnership` and `LeaderContext.getOutputClaim`, not run.
 - Every S3 read fails behind a proxy that omits `Content-Length`.
 - The count of a partition's exits resets at a leader change. An exit that takes the whole machine never counts.
 - The spill file's peak varies by up to a quarter between runs, so a job near its budget fails only sometimes. A cancelled job's spill file may use up the next job's budget.

@@ -70,6 +70,19 @@ class InputPinsTest {
     assertRestartFails(restart, "mem:/graph/graph.manifest");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"mem:/added", "mem:/removed"})
+  void restartNamesAFileInAFormerlyEmptyChangeList(String directory) throws IOException {
+    startJob("update");
+    cluster.files.deleteRecursively(directory);
+    cluster.files.writeFile(directory + "/_SUCCESS", new byte[0]);
+    Stage restart = createRestart(runToLastStage(Stage.getDefaultInstance()));
+    var _ = runToLastStage(restart);
+
+    writeText(directory + "/b", "1 2");
+    assertRestartFails(restart, directory + "/b");
+  }
+
   @Test
   void longListingIsStoredOutsideTheStage() throws IOException {
     startJob("run");
@@ -128,7 +141,9 @@ class InputPinsTest {
 
     Stage restart = createRestart(runToLastStage(earlier));
 
-    assertThatThrownBy(() -> runToLastStage(restart)).hasMessageContaining("earlier release");
+    assertThat(runToLastStage(restart).getName()).isEqualTo(earlier.getName());
+    assertThatThrownBy(() -> runToLastStage(restart.toBuilder().clearState().build()))
+        .hasMessageContaining("earlier release");
   }
 
   private void startJob(String action) throws IOException {
@@ -201,7 +216,10 @@ class InputPinsTest {
   }
 
   private static Stage createRestart(Stage failed) {
-    return Stage.newBuilder().setPinnedInputs(failed.getPinnedInputs()).build();
+    return Stage.newBuilder()
+        .setPinnedInputs(failed.getPinnedInputs())
+        .setState(failed.getState())
+        .build();
   }
 
   private static Stage convertToEarlierRelease(Stage stage) throws IOException {

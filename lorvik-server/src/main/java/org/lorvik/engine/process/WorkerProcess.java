@@ -1,8 +1,6 @@
 package org.lorvik.engine.process;
 
-import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -134,8 +132,8 @@ public final class WorkerProcess implements AutoCloseable {
   /** Heartbeats report the file's capacity, and must not wait for a hung disk. */
   private EvictionFile openSpillFile(WorkerDirectory directory, WorkerOptions options) {
     long unusedBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-            - Runtime.getRuntime().maxMemory()
+        MachineMemory.measureTotalBytes()
+            - MachineMemory.measureHeapBytes()
             - options.memoryBytes();
     // The property lets a test or benchmark act as on a small machine.
     long cacheBytes = Long.getLong("lorvik.spillCacheBytes", unusedBytes);
@@ -145,6 +143,7 @@ public final class WorkerProcess implements AutoCloseable {
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("spill-capacity").daemon().factory());
     var _ = executor.scheduleWithFixedDelay(file::measureCapacity, 0, 1, TimeUnit.SECONDS);
+    var _ = executor.scheduleWithFixedDelay(file::releaseIdleSpace, 5, 5, TimeUnit.SECONDS);
     resources.addResource(executor::shutdownNow);
     return file;
   }

@@ -8,7 +8,7 @@ import org.lorvik.engine.channel.direct.DirectExchange;
 import org.lorvik.engine.compute.ChannelInput;
 import org.lorvik.engine.compute.Outbox;
 import org.lorvik.engine.compute.Partition;
-import org.lorvik.engine.compute.message.MessageList;
+import org.lorvik.engine.compute.message.MessageSegments;
 import org.lorvik.engine.exchange.Chunk;
 import org.lorvik.engine.exchange.Delivery;
 import org.lorvik.engine.exchange.ExchangeContext;
@@ -62,8 +62,8 @@ public class GatherExchange extends DirectExchange implements SlotExchange {
   }
 
   @Override
-  public final void requestResiduals() {
-    inbox.requestResiduals();
+  public final void setAcceptsResiduals(boolean isAccepted) {
+    inbox.setAcceptsResiduals(isAccepted);
   }
 
   @Override
@@ -101,9 +101,10 @@ public class GatherExchange extends DirectExchange implements SlotExchange {
   }
 
   @Override
-  public final void replaySlots(LogSegment segment, Delivery delivery, TransferSender transfers) {
+  public final void replaySlots(
+      List<LogSegment> segments, Delivery delivery, TransferSender transfers) {
     if (channel.isDense(delivery.denseChannels())) {
-      exportVector.replaySegment(segment, findSubscribers(delivery, transfers), transfers);
+      exportVector.replaySegments(segments, findSubscribers(delivery, transfers), transfers);
     }
   }
 
@@ -133,8 +134,8 @@ public class GatherExchange extends DirectExchange implements SlotExchange {
       int threadIndex,
       Outbox outbox,
       boolean isDense,
-      MessageList localList,
-      MessageList remoteList) {
+      MessageSegments localList,
+      MessageSegments remoteList) {
     ((GatherOutbox) outbox).expandValues(threadIndex, localList, remoteList);
   }
 

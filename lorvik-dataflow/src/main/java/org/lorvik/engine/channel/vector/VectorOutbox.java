@@ -21,6 +21,7 @@ import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.ColumnCodec;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.ScratchBuffer;
+import org.lorvik.engine.program.Reducer;
 import org.lorvik.engine.proto.EdgeDirection;
 
 /**
@@ -78,7 +79,7 @@ final class VectorOutbox extends Outbox implements ChannelInput.NeighborValues {
    * Turns the vectors into messages to other partitions. A cache combines most of those to one
    * target.
    */
-  void expandVectors(int threadIndex, ScratchBuffer scratch, MessageList remoteList) {
+  void expandVectors(int threadIndex, ScratchBuffer scratch, MessageSegments remoteList) {
     long[] targets = new long[CACHE_LENGTH];
     long usedBits =
         scratch.reserveLongs(CACHE_LENGTH / Long.SIZE + (long) CACHE_LENGTH * channel.wordCount);
@@ -144,6 +145,20 @@ final class VectorOutbox extends Outbox implements ChannelInput.NeighborValues {
       for (int index = 0; index < count; index++, address += channel.vectorBytes) {
         setLong(address, 0, Double.doubleToLongBits(values[index]));
       }
+    }
+    return true;
+  }
+
+  @Override
+  protected boolean tryCombineVector(int vertex, long[] words) {
+    if (getSenderBit(vertex) == 0) {
+      return false;
+    }
+    long target = getAddress(vertex);
+    Reducer reducer = channel.getReducer();
+    for (int index = 0; index < words.length; index++) {
+      long bits = reducer.combineBits(getLong(target, index), words[index]);
+      setLong(target, index, reducer.canonicalizeNan(bits));
     }
     return true;
   }

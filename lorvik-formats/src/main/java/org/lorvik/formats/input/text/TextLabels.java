@@ -4,6 +4,7 @@ import java.util.Map;
 import org.lorvik.formats.input.IdType;
 import org.lorvik.formats.input.InputOptions;
 import org.lorvik.formats.input.InvalidValueException;
+import org.lorvik.formats.input.filter.DateFormats;
 import org.lorvik.formats.input.ids.FieldValues;
 import org.lorvik.formats.input.ids.StringId;
 import org.lorvik.formats.input.summary.LabelEvidence;
@@ -77,7 +78,8 @@ final class TextLabels {
     if (FieldValues.isNullMarker(lines.bytes, start, end)) {
       nullWord = nullWord.isEmpty() ? label.toString() : nullWord;
     } else if (!hasWord && !isAddress(start, end)) {
-      hasWord = !FieldValues.isNumber(label.toString());
+      String text = label.toString();
+      hasWord = !FieldValues.isNumber(text) && !DateFormats.isDate(text);
     }
   }
 

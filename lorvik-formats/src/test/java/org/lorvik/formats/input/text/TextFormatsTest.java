@@ -7,15 +7,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.lorvik.formats.input.InputOptions;
 import org.lorvik.formats.input.InvalidInputException;
 import org.lorvik.formats.input.RecordedGraph;
+import org.lorvik.formats.input.file.InputFile;
+import org.lorvik.storage.InMemoryStorage;
+import org.lorvik.storage.Storage;
 
 /** In the tables, a slash stands for a line break and a tilde for a tab. */
 class TextFormatsTest {
@@ -239,6 +246,35 @@ class TextFormatsTest {
         .hasMessageContaining("line 2: the line is longer than the limit of 1048576 bytes");
     assertThat(readText("1" + " 1234567".repeat(200_000), "format=adjacency", 500_000).edges)
         .hasSize(200_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void sampleTruncatesLongAdjacencyListsAndKeepsOffsets(String terminator) throws IOException {
+    String hub = "1" + " \"a b\"".repeat(400_000);
+    List<String> lines = List.of(hub, hub, "2 3", hub);
+    Storage storage = new InMemoryStorage();
+    storage.writeFile("mem:/a", String.join(terminator, lines).getBytes(StandardCharsets.UTF_8));
+    var file = new InputFile(storage, "mem:/a", new InputOptions(Map.of("format", "adjacency")));
+
+    try (LineBuffer sample = LineBuffer.openSample(file)) {
+      long expectedOffset = 0;
+      for (String line : lines) {
+        assertThat(sample.getOffset()).isEqualTo(expectedOffset);
+        String prefix = sample.readLine();
+        assertThat(prefix.length()).isBetween(3, 1 << 20);
+        assertThat((line + " ").startsWith(prefix + " ") && !prefix.endsWith("a")).isTrue();
+        expectedOffset += line.length() + terminator.length();
+      }
+      assertThat(sample.readLine()).isNull();
+    }
+  }
+
+  @Test
+  void readsLinesAroundAdjacencyListsThatReserveHeap() throws IOException {
+    String hub = "1" + " ".repeat(5 << 20) + "2\n";
+    assertThat(readText(hub + hub + "3 4\n" + hub, "format=adjacency skip_lines=1", 3 << 20).edges)
+        .containsExactly("1>2", "3>4", "1>2");
   }
 
   @Test

@@ -17,6 +17,8 @@ import org.lorvik.engine.job.JobLocations;
 import org.lorvik.engine.job.OutputClaim;
 import org.lorvik.engine.proto.JobState;
 import org.lorvik.engine.protocol.Scheduler;
+import org.lorvik.storage.FencedDirectories;
+import org.lorvik.storage.FileStatus;
 import org.lorvik.storage.PreparedMove;
 import org.lorvik.storage.Storage;
 
@@ -40,6 +42,7 @@ public final class StorageSweeper {
   private final SequencedSet<ReplicatedJob> waitingJobs = new LinkedHashSet<>();
   private final Set<ReplicatedJob> runningDeletions = new HashSet<>();
   private final Set<ReplicatedJob> recentDeletions = new HashSet<>();
+  private List<ReplicatedJob> recentJobs = List.of();
   private long membershipVersion = -1;
   private long endedJobCount;
 
@@ -56,13 +59,11 @@ public final class StorageSweeper {
   static Callable<Boolean> prepareDeletion(LeaderContext context, ReplicatedJob job) {
     Storage storage = context.getStorage();
     ClaimOwnership ownership = ClaimOwnership.forJob(context, job);
-    boolean hasS3Claim = job.hasClaim() && job.getSpec().getOutputLocation().startsWith("s3:");
+    boolean hasS3Claim = hasS3Claim(job);
     JobLocations locations = context.getJobLocations(job);
     OutputClaim claim = context.getOutputClaim(job);
-    boolean isAbandoned =
-        job.hasClaim()
-            && job.hasPublication()
-            && job.getPublicationResult().getState() != JobState.COMPLETED;
+    // A restored log may lack the claim and the publication of a job that has moved files.
+    boolean isAbandoned = job.getPublicationResult().getState() != JobState.COMPLETED;
     Map<String, String> tokens = isAbandoned ? job.getPublication().getMoveTokensMap() : Map.of();
     List<PreparedMove> moves = OutputPublisher.listMoves(tokens.keySet(), tokens);
     return () -> {
@@ -91,6 +92,30 @@ public final class StorageSweeper {
     };
   }
 
+  /** Returns the work that sweeps each ended job that still has a claim in {@code output}. */
+  static Callable<Boolean> prepareOutputCleanup(
+      LeaderContext context, ClusterState cluster, String output) {
+    record Deletion(OutputClaim claim, Callable<Boolean> work) {}
+    Storage storage = context.getStorage();
+    List<Deletion> deletions =
+        cluster.getJobs().stream()
+            .filter(job -> job.hasEnded() && job.getSpec().getOutputLocation().equals(output))
+            .map(job -> new Deletion(context.getOutputClaim(job), prepareDeletion(context, job)))
+            .toList();
+    return () -> {
+      List<FileStatus> claims =
+          deletions.isEmpty()
+              ? List.of()
+              : storage.listByPrefix(output, FencedDirectories.NAME_PREFIX);
+      for (Deletion deletion : deletions) {
+        if (claims.stream().map(FileStatus::getName).anyMatch(deletion.claim()::isOwnDirectory)) {
+          deletion.work().call();
+        }
+      }
+      return true;
+    };
+  }
+
   public void scheduleSweep() {
     context.scheduleCallback(INTERVAL_MILLIS, this::sweepJobs);
   }
@@ -103,7 +128,7 @@ public final class StorageSweeper {
             .filter(ReplicatedJob::hasEnded)
             .sorted(Comparator.comparingLong(job -> -job.getEndNumber()))
             .toList();
-    List<ReplicatedJob> recentJobs = endedJobs.stream().limit(RECENT_JOB_COUNT).toList();
+    recentJobs = endedJobs.stream().limit(RECENT_JOB_COUNT).toList();
     // The output of a job without a claim may never have worked.
     List<ReplicatedJob> jobs =
         endedJobs.stream().filter(job -> job.hasClaim() || recentJobs.contains(job)).toList();
@@ -129,13 +154,38 @@ public final class StorageSweeper {
       recentDeletions.add(job);
       context.submitWork(
           Scheduler.ExecutorKind.CONCURRENT,
-          prepareDeletion(context, job),
-          _ -> {
-            remainingSweepCounts.computeIfPresent(job, (_, count) -> count - 1);
+          prepareSweep(job),
+          isFenced -> {
+            if (isFenced || !recentJobs.contains(job)) {
+              remainingSweepCounts.computeIfPresent(job, (_, count) -> count - 1);
+            }
             finishDeletion(job);
           },
           _ -> finishDeletion(job));
     }
+  }
+
+  /** The work returns false if an upload of a paused worker may have survived the deletion. */
+  private Callable<Boolean> prepareSweep(ReplicatedJob job) {
+    Callable<Boolean> deletion = prepareDeletion(context, job);
+    if (!hasS3Claim(job)) {
+      return deletion;
+    }
+    Storage storage = context.getStorage();
+    String claim = context.getJobLocations(job).stagingDirectory();
+    return () -> {
+      boolean canAbortUploads;
+      try {
+        canAbortUploads = storage.canListUploads(claim);
+      } finally {
+        deletion.call();
+      }
+      return canAbortUploads;
+    };
+  }
+
+  private static boolean hasS3Claim(ReplicatedJob job) {
+    return job.hasClaim() && job.getSpec().getOutputLocation().startsWith("s3:");
   }
 
   private void finishDeletion(ReplicatedJob job) {
