@@ -19,6 +19,7 @@ import org.lorvik.engine.coordinator.execution.ExecutionState.Initializing;
 import org.lorvik.engine.coordinator.execution.ExecutionState.Planning;
 import org.lorvik.engine.coordinator.execution.ExecutionState.Preparing;
 import org.lorvik.engine.coordinator.failover.FailureHandler;
+import org.lorvik.engine.coordinator.failover.InputOutage;
 import org.lorvik.engine.coordinator.failover.JobFailureHandler;
 import org.lorvik.engine.coordinator.health.ProgressMonitor;
 import org.lorvik.engine.coordinator.membership.WorkerRegistry;
@@ -289,10 +290,11 @@ public final class JobDriver {
   }
 
   private boolean isWaitingForInput() {
-    return !job.getReplicated().hasGraph()
-        && isActive()
+    InputOutage outage = failures.getInputOutage();
+    // Unlike a hung task, a hung load keeps memory that the next job cannot account for.
+    return isActive()
         && showsOwnPause()
-        && failures.getInputOutage().isOngoing();
+        && (job.getReplicated().hasGraph() ? outage.hasFailedRequest() : outage.isOngoing());
   }
 
   private WaitCause findWorkerLimitation() {
@@ -423,6 +425,11 @@ public final class JobDriver {
     return canEndWork() && (hasVacatedWorkers() || isInterrupted || isBlocked() || isStalled());
   }
 
+  /** Returns whether the job can release workers without shards, at the cost of running tasks. */
+  public boolean canReleaseBlockedWorkers() {
+    return !job.isOutcomeProposed() && (epochs == null || epochs.canEndEpoch());
+  }
+
   /** Returns whether another job can use the workers without any loss of this one's results. */
   private boolean canEndWork() {
     return finisher.isPublicationPaused()
@@ -444,6 +451,7 @@ public final class JobDriver {
   private boolean areTasksHung() {
     return (isOutputHung && !job.getSpec().hasRun())
         || isWaitingForInput()
+        || membership.areAllBlocked(job.getReplicated())
         || (waitError.isPresent() && isStalled());
   }
 
