@@ -26,7 +26,10 @@ class Hdfs:
         (configuration / "hdfs-site.xml").write_text(
             (ROOT / "config/hdfs-site.xml").read_text().replace(":8020", f":{self.port}")
         )
-        (configuration / "core-site.xml").write_text("<configuration/>")
+        # WebHDFS redirects to this name, and the machine's own may be unreachable in a test's network.
+        (configuration / "core-site.xml").write_text(
+            '<configuration><property name="dfs.datanode.hostname" value="localhost"/></configuration>'
+        )
         self.client_configuration = self.directory / "client"
         self.client_configuration.mkdir()
         (self.client_configuration / "core-site.xml").write_text(

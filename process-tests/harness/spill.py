@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 from functools import cached_property
+from pathlib import Path
 
 from harness.client import JsonObject
 from harness.cluster import Cluster
@@ -153,3 +154,9 @@ class SpillCluster(Cluster):
         if not violations and values != [status["parameters"]["last_superstep"]] * VERTEX_COUNT:
             violations.append(f"the output has {len(values)} rows with the values {set(values)}")
         return violations
+
+
+def list_spill_files(process_id: int) -> list[Path]:
+    """Returns one descriptor of each spill file. A file has several, and a second flip would restore its bits."""
+    descriptors = Path(f"/proc/{process_id}/fd").iterdir()
+    return list({each.stat().st_ino: each for each in descriptors if each.resolve().name.startswith("spill")}.values())

@@ -8,9 +8,9 @@ pages hold distinct vertex indexes, since each message is repeated. --control fl
 import os
 import signal
 import struct
-from pathlib import Path
 
 from harness import Cluster, SetupError, require_condition, run_script
+from harness.spill import list_spill_files
 
 VERTEX_COUNT = 600_000
 FIRST_ID = 1 << 40
@@ -63,14 +63,13 @@ def import_graph(cluster):
 def damage_indexes(cluster):
     cluster.send_signal("w1", signal.SIGSTOP)
     page_count = 0
-    for descriptor in Path(f"/proc/{cluster.processes['w1'].pid}/fd").iterdir():
-        if os.path.basename(os.path.realpath(descriptor)).startswith("spill"):
-            with descriptor.open("r+b", buffering=0) as file:
-                while len(page := file.read(PAGE.size)) == PAGE.size:
-                    words = PAGE.unpack(page)
-                    if max(words) < VERTEX_COUNT and len(set(words)) == len(words):
-                        page_count += 1
-                        os.pwrite(file.fileno(), bytes([page[0] ^ 1]), file.tell() - PAGE.size)
+    for descriptor in list_spill_files(cluster.processes["w1"].pid):
+        with descriptor.open("r+b", buffering=0) as file:
+            while len(page := file.read(PAGE.size)) == PAGE.size:
+                words = PAGE.unpack(page)
+                if max(words) < VERTEX_COUNT and len(set(words)) == len(words):
+                    page_count += 1
+                    os.pwrite(file.fileno(), bytes([page[0] ^ 1]), file.tell() - PAGE.size)
     cluster.send_signal("w1", signal.SIGCONT)
     print(f"damaged {page_count} pages")
     if page_count == 0:

@@ -14,9 +14,9 @@ import random
 import signal
 import struct
 import sys
-from pathlib import Path
 
 from harness import Cluster, SetupError, read_output, require_condition, run_script
+from harness.spill import list_spill_files
 
 MARKER = 0x1234_5678_9ABC_DEF0
 VERTEX_COUNT = 8000
@@ -155,16 +155,14 @@ def submit_program(cluster, source, **options):
 def damage_spill_file(cluster, damage_block):
     """Replaces each block of the spill file of w1 by damage_block(block), and returns whether one has changed."""
     cluster.send_signal("w1", signal.SIGSTOP)
-    process_directory = Path(f"/proc/{cluster.processes['w1'].pid}")
     block_count, is_damaged = 0, False
-    for descriptor in (process_directory / "fd").iterdir():
-        if "/spill" in os.path.realpath(descriptor):
-            with descriptor.open("r+b", buffering=0) as file:
-                while block := file.read(BLOCK_BYTES):
-                    damaged_block = damage_block(block)
-                    block_count += 1
-                    is_damaged |= damaged_block != block
-                    os.pwrite(file.fileno(), damaged_block, file.tell() - len(block))
+    for descriptor in list_spill_files(cluster.processes["w1"].pid):
+        with descriptor.open("r+b", buffering=0) as file:
+            while block := file.read(BLOCK_BYTES):
+                damaged_block = damage_block(block)
+                block_count += 1
+                is_damaged |= damaged_block != block
+                os.pwrite(file.fileno(), damaged_block, file.tell() - len(block))
     cluster.send_signal("w1", signal.SIGCONT)
     if block_count == 0:
         raise SetupError("w1 has spilled nothing")
