@@ -341,3 +341,84 @@ The peers get dense ids in the order of the original ones, and use MPICH within 
 active and passive OpenMP waiting, and 64-bit weights, which are all 1 in a crawl. libgrape-lite runs its `--opt` programs on id ranges, which are rebalanced by edges except for `sssp`.
 A weighted sum of every run's values agrees with Lorvik's: exactly for `cdlp` and `sssp`, within 1e-12 for libgrape-lite's ranks, and within a relative 1e-6 for Gemini's normalised ranks,
 which do not redistribute dangling rank. [The journal](peer-comparison.md) has the peers' tuning.
+
+## Whole jobs of `192e909d`
+
+*Current* is that commit here. Each row had four workers on 8 pinned cores of machine A, in three alternating runs with checked answers.
+
+    taskset -c 0-7 bin/lorvik-benchmark scoreboard --directory scoreboard --seed 2801 --runs 3 --rows REGEX \
+      --launcher old=../lorvik-83b555b/bin/lorvik --launcher new=bin/lorvik \
+      --file cnr-2000.tsv.gz=100000 --file web-Google.txt.gz=0 --file roadNet-CA.txt.gz=0
+
+### Against `83b555b`
+
+These are 13 of the 26 generated rows, with 100M edges. `unordered` is a `--file` with the shuffled lines of `prefixed`.
+
+| Row | `83b555b` | Current | Ratio |
+|---|---|---|---|
+| `prefixed.pagerank` | 26.1, 33.5, 48.4 | 18.1, 17.6, 16.4 | **1.37**† |
+| `hashed.pagerank` | 33.0, 30.2, 30.9 | 24.7, 24.8, 23.6 | **1.25** |
+| `url.pagerank` | 36.5, 38.3, 48.6 | 26.7, 25.6, 24.2 | **1.32**† |
+| `unordered.pagerank` | 25.8, 22.9, 25.4 | 19.9, 21.5, 19.7 | **1.28** |
+| `hosts.pagerank` | 64.0, 46.2, 48.9 | 43.7, 41.3, 39.0 | **1.12**† |
+| `social.pagerank` | 40.8, 36.7, 40.9 | 31.9, 34.6, 29.4 | **1.28** |
+| `prefixed.cdlp` | 16.9, 18.5, 19.6 | 11.2, 13.0, 11.7 | **1.58** |
+| `prefixed.louvain` | 72.2, 52.4, 50.3 | 25.4, 23.2, 21.0 | **2.26** |
+| `weighted.sssp` | 15.6, 14.2, 13.8 | 10.8, 10.6, 9.7 | **1.34** |
+| `hashed.sssp` | 20.8, 20.5, 21.9 | 14.6, 13.8, 13.2 | **1.51** |
+| `road.sssp` | 40.5, 42.5, 43.1 | 22.0, 23.5, 21.0 | **1.93** |
+| `prefixed.bfs` | 10.6, 10.6, 11.1 | 7.2, 7.8, 7.0 | **1.48** |
+| `prefixed.wcc` | 10.9, 10.9, 10.9 | 8.0, 9.2, 8.1 | **1.36** |
+| `hashed.wcc` | 18.4, 17.8, 17.7 | 13.6, 14.0, 13.2 | **1.31** |
+| Sum of medians | 389 | 271 | **1.43**† |
+
+† In some runs the output of `83b555b` took 5 to 25 s instead of 1 or 2, probably because of the shared disk. These ratios count its fastest output in all three runs.
+
+The medians of the phases:
+
+| Row | Until superstep 0 completes: `83b555b` | Current | Ratio | Later supersteps: `83b555b` | Current | Ratio | Output: `83b555b` | Current |
+|---|---|---|---|---|---|---|---|---|
+| `prefixed.pagerank` | 11.1 | 7.9 | **1.41** | 12.47 | 9.04 | **1.38** | 0.73† | 0.58 |
+| `hashed.pagerank` | 17.5 | 13.8 | **1.27** | 12.38 | 9.67 | **1.28** | 0.90 | 0.83 |
+| `url.pagerank` | 19.6 | 15.4 | **1.27** | 12.51 | 9.15 | **1.37** | 1.89† | 1.06 |
+| `unordered.pagerank` | 12.3 | 10.8 | **1.13** | 12.30 | 8.63 | **1.43** | 0.73 | 0.54 |
+| `hosts.pagerank` | 18.4 | 16.9 | **1.09** | 26.42 | 22.90 | **1.15** | 1.41† | 1.47 |
+| `social.pagerank` | 14.3 | 13.1 | **1.09** | 23.99 | 18.31 | **1.31** | 0.63 | 0.52 |
+| `prefixed.cdlp` | 10.6 | 6.8 | **1.56** | 7.46 | 4.59 | **1.63** | 0.42 | 0.36 |
+| `prefixed.louvain` | 10.9 | 7.8 | **1.39** | 38.83 | 14.46 | **2.69** | 2.68 | 0.92 |
+| `weighted.sssp` | 10.7 | 8.2 | **1.32** | 2.75 | 1.85 | **1.49** | 0.74 | 0.61 |
+| `hashed.sssp` | 14.5 | 11.6 | **1.25** | 5.95 | 1.49 | **3.99** | 0.61 | 0.66 |
+| `road.sssp` | 8.0 | 8.1 | **0.99** | 33.46 | 12.61 | **2.65** | 1.49 | 1.37 |
+| `prefixed.bfs` | 8.6 | 6.1 | **1.42** | 1.88 | 0.74 | **2.54** | 0.39 | 0.37 |
+| `prefixed.wcc` | 9.7 | 7.2 | **1.35** | 0.77 | 0.47 | **1.64** | 0.48 | 0.50 |
+| `hashed.wcc` | 16.1 | 12.4 | **1.30** | 0.92 | 0.47 | **1.96** | 0.74 | 0.61 |
+
+PageRank converges, so its first 40 supersteps are the slowest. On `prefixed` their mean is 70, 65 and 56 ms, against 104, 89 and 87. The 200 supersteps send 0.8 GB instead of 4.9.
+`louvain` reaches a modularity of 0.89954, against 0.89959.
+
+Real graphs with 3 to 6M edges, current against `83b555b`:
+
+| Job | cnr-2000 | web-Google | roadNet-CA |
+|---|---|---|---|
+| `pagerank` | **1.09**: 5.5, 5.1, 4.8 against 5.5, 5.7, 5.1 | **1.03**: 8.4, 7.4, 8.0 against 8.2, 8.8, 8.2 | **1.11**: 7.5, 6.9, 7.1 against 8.0, 8.7, 7.3 |
+| `cdlp` | **1.04**: 5.9, 5.6, 5.5 against 5.8, 6.2, 5.8 | **1.12**: 10.8, 10.1, 10.3 against 11.7, 11.5, 11.0 | **1.15**: 10.1, 9.2, 9.3 against 10.7, 10.7, 10.6 |
+| `louvain` | **1.38**: 5.8, 4.8, 4.6 against 7.2, 6.6, 6.5 | **1.18**: 12.6, 12.1, 11.4 against 16.7, 14.2, 13.2 | **1.21**: 10.1, 9.7, 9.1 against 14.0, 11.6, 10.9 |
+| `sssp` | **0.96**: 2.8, 2.5, 2.6 against 2.6, 2.5, 2.5 | **1.01**: 2.9, 3.0, 2.9 against 2.9, 3.0, 2.8 | **0.94**: 5.0, 4.6, 4.7 against 4.0, 4.5, 4.4 |
+| `bfs` | **0.85**: 2.4, 2.5, 2.3 against 2.2, 2.0, 2.0 | **1.03**: 2.7, 2.5, 2.4 against 2.9, 2.5, 2.6 | **0.89**: 4.8, 4.1, 4.2 against 4.5, 3.6, 3.7 |
+| `wcc` | **1.07**: 2.7, 2.3, 2.4 against 2.6, 2.6, 2.4 | **1.10**: 3.2, 2.9, 3.0 against 3.5, 3.1, 3.3 | **1.00**: 4.2, 4.0, 3.5 against 4.0, 4.0, 4.1 |
+
+**`bfs` on cnr-2000 and roadNet-CA, and `sssp` on roadNet-CA, were slower in all three runs**, by a median of 0.3 to 0.5 s. PageRank on web-Google varies: commit `4062311c` was 7% slower than `83b555b` in an earlier series.
+
+### Against `f499f66`
+
+The same inputs in another series, on a busier host. `f499f66` refuses the ids of `url`.
+
+| Row | `f499f66` | Current | Ratio |
+|---|---|---|---|
+| `prefixed.pagerank` | 37.8, 35.6, 36.9 | 18.3, 20.7, 22.0 | **1.78** |
+| `hashed.pagerank` | 59.7, 55.7, 54.2 | 26.7, 29.2, 28.5 | **1.95** |
+| `social.pagerank` | 59.5, 51.9, 54.3 | 36.9, 42.7, 35.4 | **1.47** |
+| `prefixed.cdlp` | 86.3, 57.1, 76.7 | 15.7, 18.4, 19.7 | **4.17** |
+| `weighted.sssp` | 33.8, 36.5, 37.5 | 12.3, 12.7, 10.9 | **2.96** |
+| `prefixed.bfs` | 28.5, 27.0, 27.2 | 6.2, 7.4, 6.7 | **4.09** |
+| `prefixed.wcc` | 26.6, 26.1, 20.9 | 10.9, 10.8, 9.2 | **2.42** |

@@ -10,7 +10,6 @@ Models found these by reading the code, or saw them once. The README's known iss
 
 ## Failed jobs and dead processes
 
-- A `pagerank` on string ids that is upgraded during "build rows" must import again, and fails, since its graph has no edge lists.
 - A job that release 950fe023 accepted has no storage location in its claim or the claim's name, so a copy of its cluster takes the original's claim for its own. When the job ends in the copy, that
   deletes the claim or its staged files, and the original's job fails. Both may also stage and publish in one claim. The claim of a partial output stays. Read in `ClaimOwnership` and `LeaderContext.getOutputClaim`, not run.
 - Every S3 read fails behind a proxy that omits `Content-Length`.
@@ -24,9 +23,14 @@ Models found these by reading the code, or saw them once. The README's known iss
 - `LocalJob` cannot find a program in a child class loader.
 - A coordinator once exited with `lorvik: interrupted`.
 - A TSV file whose first id starts with `BZh91A` is taken for bzip2.
+- A worker that gains over twice its share keeps its earlier shards' residual histories, which cannot be withdrawn, and may spill them.
+- The JVM's default heap ignores `memory.high`, so it can grow beyond the quarter that the worker's budget assumes.
+- A second upload of the same jar overwrites it on HDFS while workers copy it. `HdfsStorage.writeMarker` ignores transient errors, so a `_SUCCESS` may lack its identity.
 
 ## Hangs and leaks
 
+- Seed 300303 fails with "shard 3 was revoked from a worker with enough memory". An adopter gave up a recovering shard on a full disk, another job ran, and the disk was free again at the next epoch.
+  The checker judges the disk at that epoch, and not at the abandonment. No healthy shard is involved. The checker is unchanged.
 - A glob's directory with over 20,000 S3 objects below it costs one serial LIST request per subdirectory.
 - OOM kills of workers without a lasting data directory fail a jar's job only after 12 exits, and never a built-in one. Workers could report their kernel's count of OOM kills.
 - A paused job [blocks the queue](bugs/unmounted-output-blocks-queue.md) if it must reload a stored graph from an unmounted share, if its output's disk is full, or if it has no checkpoints.
