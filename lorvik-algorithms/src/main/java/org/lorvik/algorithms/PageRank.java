@@ -59,6 +59,12 @@ public final class PageRank implements BatchProgram {
   private final boolean stopsAtTolerance;
   private final int iterationCount;
 
+  /**
+   * Vertices ignore the default limit of a job with a tolerance. A job of an earlier release may be
+   * past it, and its redo must send the same messages.
+   */
+  private final int sendingSuperstepCount;
+
   /** Earlier supersteps leave the rank column constant, so checkpoints store nothing for it. */
   private final int firstStoredSuperstep;
 
@@ -82,6 +88,8 @@ public final class PageRank implements BatchProgram {
     iterationCount =
         ParameterChecks.readIterationCount(
             parameters, stopsAtTolerance ? computeIterationLimit() : DEFAULT_ITERATION_COUNT);
+    sendingSuperstepCount =
+        stopsAtTolerance && !parameters.hasValue("iterations") ? Integer.MAX_VALUE : iterationCount;
     firstStoredSuperstep = stopsAtTolerance ? 0 : iterationCount - 1;
 
     boolean isWeighted = ParameterChecks.readFlag(parameters, "weighted");
@@ -148,11 +156,11 @@ public final class PageRank implements BatchProgram {
       if (superstep >= firstStoredSuperstep) {
         column.storeRanks(batch);
       }
-      if (superstep < iterationCount) {
+      if (superstep < sendingSuperstepCount) {
         column.computeContributions(batch, danglingFlags, divisors);
       }
     }
-    if (superstep < iterationCount) {
+    if (superstep < sendingSuperstepCount) {
       sendContributions(batch);
     }
   }
