@@ -1,9 +1,9 @@
 """Outputs are not recognized as such, and other part files are."""
 
-import os
 import subprocess
 
 from harness import run_input_cases
+from harness.installation import find_jdk_program
 
 PROGRAM = """
 import org.lorvik.api.*;
@@ -26,10 +26,9 @@ def check_vertex_id_column(cluster, has_trigger):
     source = cluster.write_text(
         "Labelled.java", PROGRAM % ("addVertexIdProperty" if has_trigger else "addLongProperty")
     )
-    jdk = os.environ["JAVA_HOME"] + "/bin/"
     jar = source.parent / "program.jar"
-    subprocess.run([jdk + "javac", "-cp", "lorvik-cli/target/launcher/*", source], check=True)
-    subprocess.run([jdk + "jar", "cf", jar, "-C", source.parent, "Labelled.class"], check=True)
+    subprocess.run([find_jdk_program("javac"), "-cp", "lorvik-cli/target/launcher/*", source], check=True)
+    subprocess.run([find_jdk_program("jar"), "cf", jar, "-C", source.parent, "Labelled.class"], check=True)
     edges = cluster.write_text("edges.csv", EDGES)
     output = cluster.create_path("output")
     cluster.run_command(

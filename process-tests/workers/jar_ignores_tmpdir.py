@@ -9,6 +9,7 @@ import tempfile
 from pathlib import Path
 
 from harness import SetupError, run_command, run_script
+from harness.installation import find_jdk_program
 
 SOURCE = """
 import org.lorvik.api.*;
@@ -25,10 +26,9 @@ def check_promise(is_control):
     with tempfile.TemporaryDirectory() as directory:
         Path(directory, "Degree.java").write_text(SOURCE)
         Path(directory, "edges.txt").write_text("1 2\n2 3\n")
-        jdk = Path(os.environ["JAVA_HOME"], "bin")
         api_jar = next(Path.cwd().glob("lorvik-cli/target/launcher/lorvik-api-*.jar"))
-        run_command(jdk / "javac", "-cp", api_jar, "-d", f"{directory}/classes", f"{directory}/Degree.java")
-        run_command(jdk / "jar", "cf", f"{directory}/program.jar", "-C", f"{directory}/classes", ".")
+        run_command(find_jdk_program("javac"), "-cp", api_jar, "-d", f"{directory}/classes", f"{directory}/Degree.java")
+        run_command(find_jdk_program("jar"), "cf", f"{directory}/program.jar", "-C", f"{directory}/classes", ".")
 
         def run_job(output_name, *program):
             prefix = ["unshare", "--mount", "sh", "-c", MOUNTS % ("rw" if is_control else "ro"), "sh"]
