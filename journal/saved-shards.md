@@ -32,7 +32,7 @@ A survivor gives a recovery three things: its states, its log, and the digests o
 
 - A saved shard cannot be split, because the keys of its log entries are relative to its range. One worker has up to twice its share until a move.
 - A recovery stops while a worker saves, and the shards that this worker had adopted start again.
-- The log is read into evictable memory before any of it is written to the adopter's disk. If that is refused, the save is discarded.
+- The adopter writes each segment to its disk before it reads the next. A segment that the disk refuses stays in evictable memory; if that is refused too, the save is discarded.
 - A started superstep that waits for an index lookup at a lost or unreachable shard cannot complete, and has no state that could be saved.
 - Evictions for a mount, a permission, a hung disk, the link to the leader, or an internal error do not try a save. Nor do resets for memory, whose shard is within a superstep.
 - The time of a save was not measured on a large graph.

@@ -96,15 +96,27 @@ public final class LogSegment {
   public long readEntry(long key, ScratchBuffer scratch) throws IOException {
     Entry entry = Objects.requireNonNull(loadEntries().get(key));
     long address = scratch.reserveBytes(entry.size);
-    MemorySegment destination = NativeMemory.getSegment(address, entry.size);
-    synchronized (entry) {
-      if (entry.content != null) {
-        entry.content.readBytes(0, destination);
-        return address;
-      }
-    }
-    readIntactBytes(entry, destination);
+    copyEntry(entry, NativeMemory.getSegment(address, entry.size));
     return address;
+  }
+
+  /** Concatenates the entries of consecutive {@code keys} in {@code scratch}, with one read. */
+  MemorySegment readEntries(List<Long> keys, ScratchBuffer scratch) throws IOException {
+    Map<Long, Entry> entriesByKey = loadEntries();
+    List<Entry> run =
+        keys.stream().map(key -> Objects.requireNonNull(entriesByKey.get(key))).toList();
+    long size = run.stream().mapToLong(entry -> entry.size).sum();
+    MemorySegment content = NativeMemory.getSegment(scratch.reserveBytes(size), size);
+    boolean hasContent = index != null && tryReadBytes(run.getFirst().offset, content);
+    long offset = 0;
+    for (Entry entry : run) {
+      MemorySegment destination = content.asSlice(offset, entry.size);
+      if (!hasContent || NativeMemory.computeChecksum(destination) != entry.checksum) {
+        copyEntry(entry, destination);
+      }
+      offset += entry.size;
+    }
+    return content;
   }
 
   /** Returns the number of bytes in the entries and their index. */
@@ -112,9 +124,12 @@ public final class LogSegment {
     return segmentBytes.get();
   }
 
-  /** Writes the entries and frees their memory. Called once, after the last entry was added. */
+  /**
+   * Writes the entries and frees their memory, unless that is done. Called after the last entry was
+   * added, and not after a failed call.
+   */
   public void writeToDisk(LogSpace... spaces) throws IOException {
-    if (getSize() == 0) {
+    if (getSize() == 0 || index != null) {
       return;
     }
     long size = HEADER_BYTES + getSize();
@@ -184,6 +199,27 @@ public final class LogSegment {
       }
     }
     return entriesByKey;
+  }
+
+  private void copyEntry(Entry entry, MemorySegment destination) throws IOException {
+    synchronized (entry) {
+      if (entry.content != null) {
+        entry.content.readBytes(0, destination);
+        return;
+      }
+    }
+    readIntactBytes(entry, destination);
+  }
+
+  /** Reads unverified bytes of the first extent, and returns false if that fails. */
+  private boolean tryReadBytes(long offset, MemorySegment destination) {
+    try {
+      extents.getFirst().readBytes(offset, destination);
+      return true;
+    } catch (IOException exception) {
+      // copyEntry tries every extent, and reports the failure.
+      return false;
+    }
   }
 
   private void readIntactBytes(Entry entry, MemorySegment destination) throws IOException {

@@ -16,6 +16,12 @@ public interface LogSink {
         }
       };
 
+  /**
+   * Frees the memory of {@code segment} before it returns, if the disk accepts it. The segment must
+   * still be appended or released.
+   */
+  default void writeSegment(LogSegment segment) {}
+
   void appendSegment(LogSegment segment);
 
   void releaseSegment(LogSegment segment);

@@ -9,7 +9,6 @@ import org.lorvik.engine.checkpoint.ShardSnapshot;
 import org.lorvik.engine.checkpoint.StateSource;
 import org.lorvik.engine.compute.PartitionCodec;
 import org.lorvik.engine.job.Failures;
-import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.log.MessageLog;
 import org.lorvik.engine.log.SavedLog;
 import org.lorvik.engine.proto.Failure;
@@ -82,12 +81,12 @@ public final class ShardSaves {
       StateSource states = openStates(save);
       load.buildExchange();
       load.readPartitions(states);
-      List<ShardReport> reports = savedLog.readFile(save, log);
+      List<ShardReport> reports = savedLog.readFile(save, log, resources.logSink()::writeSegment);
       Shard shard = load.finishShard(states);
       shard.inheritSavedLog(log, reports);
       return shard;
     } catch (IOException | RuntimeException exception) {
-      log.removeSegmentsBelow(Integer.MAX_VALUE, LogSegment::releaseSegment);
+      log.removeSegmentsBelow(Integer.MAX_VALUE, resources.logSink()::releaseSegment);
       Failure failure = Failures.classifyFailure(exception);
       switch (failure.getKind()) {
         case DAMAGED_FILE, DAMAGED_CHECKPOINT, MEMORY_LIMIT ->

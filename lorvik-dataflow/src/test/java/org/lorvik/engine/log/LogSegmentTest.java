@@ -213,6 +213,12 @@ class LogSegmentTest {
             NativeMemory.getSegment(segment.readEntry(key, scratch), entries.get(key).length);
         assertThat(content.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(entries.get(key));
       }
+      ByteBuffer allEntries = segment.readEntries(segment.listKeys(), scratch).asByteBuffer();
+      for (byte[] expectedContent : entries) {
+        byte[] content = new byte[expectedContent.length];
+        allEntries.get(content);
+        assertThat(content).isEqualTo(expectedContent);
+      }
     }
   }
 }

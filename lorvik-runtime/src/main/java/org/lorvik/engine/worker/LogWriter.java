@@ -32,8 +32,10 @@ final class LogWriter implements LogSink {
   private record Request(LogSegment segment, boolean isRelease) {}
 
   private final JobChannel channel;
-  // Each holds a copy of every segment.
+  // Each holds a copy of every segment. They and refusedSegments are guarded by this writer.
   private final LogSpace[] spaces;
+  // The unreleased segments whose writes have failed.
+  private final Set<LogSegment> refusedSegments = new HashSet<>();
   private final LongSupplier budgetBytes;
   private final Runnable onBatchDone;
   // Filled by the compute executor.
@@ -62,6 +64,20 @@ final class LogWriter implements LogSink {
             .toArray(LogSpace[]::new);
     this.budgetBytes = budgetBytes;
     this.onBatchDone = onBatchDone;
+  }
+
+  @Override
+  public synchronized void writeSegment(LogSegment segment) {
+    if (refusedSegments.contains(segment)) {
+      return;
+    }
+    try {
+      segment.writeToDisk(spaces);
+    } catch (IOException exception) {
+      LOGGER.warn(
+          "{} keeps a log segment in memory: {}", channel.getLogPrefix(), exception.getMessage());
+      refusedSegments.add(segment);
+    }
   }
 
   @Override
@@ -144,7 +160,7 @@ final class LogWriter implements LogSink {
   }
 
   /** Returns the segments that stay in memory because the disk refused them. */
-  private List<LogSegment> runBatch(List<Request> batch) {
+  private synchronized List<LogSegment> runBatch(List<Request> batch) {
     for (LogSpace space : spaces) {
       space.setRestoreSuperstep(restoreSuperstep);
     }
@@ -152,13 +168,11 @@ final class LogWriter implements LogSink {
     for (Request request : batch) {
       if (request.isRelease()) {
         request.segment().releaseSegment();
+        refusedSegments.remove(request.segment());
         continue;
       }
-      try {
-        request.segment().writeToDisk(spaces);
-      } catch (IOException exception) {
-        LOGGER.warn(
-            "{} keeps a log segment in memory: {}", channel.getLogPrefix(), exception.getMessage());
+      writeSegment(request.segment());
+      if (refusedSegments.contains(request.segment())) {
         failedSegments.add(request.segment());
       }
     }
