@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.apache.commons.io.function.IOSupplier;
 import org.lorvik.formats.input.InvalidInputException;
@@ -78,7 +79,10 @@ final class TableFormats {
     namesByDirectory.put(directory, childNames);
   }
 
-  /** Fixes the version of each table that contains {@code files}. Returns whether there is one. */
+  /**
+   * Fixes the version of each table that contains {@code files} or whose root was listed. Returns
+   * whether there is one.
+   */
   boolean readLogs(List<ListedFile> files) throws IOException {
     for (ListedFile file : files) {
       Optional<Table> table = findTable(getParent(locateInTable(file)));
@@ -86,7 +90,29 @@ final class TableFormats {
         logsByTable.put(table.get(), readLog(table.get()));
       }
     }
+    for (String directory : new TreeSet<>(targetsByDirectory.keySet())) {
+      if (hasChild(directory, DeltaLog.DIRECTORY) || hasChild(directory, SparkSinkLog.DIRECTORY)) {
+        readListedLog(directory);
+      }
+    }
     return !logsByTable.isEmpty();
+  }
+
+  /** Only the log shows that all selected files of the table at {@code directory} are missing. */
+  private void readListedLog(String directory) throws IOException {
+    Table table = findTable(directory).orElseThrow();
+    if (logsByTable.containsKey(table)) {
+      return;
+    }
+    try {
+      logsByTable.put(table, readLog(table));
+    } catch (InvalidInputException exception) {
+      // A glob may traverse an unsupported Delta Lake table, and select none of its files.
+      if (!table.isDeltaLake
+          || globsByDirectory.getOrDefault(directory, Set.of()).contains(List.of())) {
+        throw exception;
+      }
+    }
   }
 
   /** Marks the files of tables, and omits those outside a version that {@link #readLogs} fixed. */

@@ -14,6 +14,7 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lorvik.formats.input.InvalidInputException;
 import org.lorvik.formats.input.RecordedGraph;
 import org.lorvik.formats.input.reader.GraphInput;
@@ -72,6 +73,30 @@ class CommitLogsTest {
     assertThatThrownBy(() -> readEdges("/day=*")).hasMessageContainingAll("day=6/a", "missing");
     assertThatThrownBy(() -> RecordedGraph.readInput(storage, TABLE, "filter=day>=6", 99))
         .hasMessageContainingAll("day=6/a", "missing");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesTableWhoseSelectedFilesAreAllMissing(boolean isDeltaLake) throws IOException {
+    writeText("a/day=7/x", "1 2\n");
+    if (isDeltaLake) {
+      writeText("b/_delta_log/00000000000000000000.json", "{'add':{'path':'day=7/y'}}");
+    } else {
+      writeText("b/_spark_metadata/0", "v1" + formatEntry("file:/b/day=7/y", "add"));
+    }
+
+    for (String glob : List.of("", "/*/day=7")) {
+      assertThatThrownBy(() -> readEdges(glob)).hasMessageContainingAll("b/day=7/y", "missing");
+    }
+  }
+
+  @Test
+  void ignoresDeltaTablesThatAGlobOnlyTraverses() throws IOException {
+    writeText("a/day=7/x", "1 2\n");
+    writeText("b/_delta_log/00000000000000000000.json", "{'add':{'path':'day=6/y'}}");
+    writeText("expired/_delta_log/00000000000000000009.json", "{'add':{'path':'day=6/y'}}");
+
+    assertThat(readEdges("/*/day=7")).containsExactly("1>2");
   }
 
   @Test
