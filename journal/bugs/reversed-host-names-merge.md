@@ -12,3 +12,9 @@
 - **Cause.** Every URL voted against a reversal, and the majority decided alone.
 - **Fix.** A URL votes by its host. Two sampled names that are valid only when reversed refuse the graph.
 - **Limit.** Below about 2% of the ids, such names may miss the sample. Those bytes are also an ordinary crawl, whose links have a few malformed hosts.
+
+## Valid URLs were refused
+
+- **Found by** a tester of that fix: a crawl of `https://edu.gov.ru/` counted as reversed.
+- **Fix.** A URL whose host ends with a valid top-level domain does not vote for a reversal. Test: `HostNamesTest`.
+- **Limit.** URLs such as `https://wiki.acme.intranet/` have the form of `http://de.example.www/`, and are still refused.

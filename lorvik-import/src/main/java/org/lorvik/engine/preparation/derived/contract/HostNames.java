@@ -86,7 +86,8 @@ final class HostNames {
 
   /**
    * Returns 1 if {@code id} suggests the reversed notation of {@code com.example.www}, -1 if it
-   * contradicts it, and otherwise 0. The same holds for the host of a URL.
+   * contradicts it, and otherwise 0. The same holds for the host of a URL, except that one with a
+   * valid top-level domain, as in {@code https://edu.gov.ru/}, never suggests it.
    */
   static int rateReversal(String id) {
     String host = findHost(id, /* usesVersion6Rules= */ false);
@@ -100,10 +101,11 @@ final class HostNames {
     String last = labels[labels.length - 1];
     int firstRank = rankTopLevelDomain(labels[0]);
     int lastRank = PRIVATE_TOP_LEVEL_DOMAINS.contains(last) ? 1 : rankTopLevelDomain(last);
+    boolean isValidUrl = lastRank > 0 && URL.matcher(id).lookingAt();
     // Two labels are one domain in either notation.
     return firstRank == 0 || firstRank < lastRank
         ? -1
-        : firstRank > lastRank && labels.length > 2 ? 1 : 0;
+        : firstRank > lastRank && labels.length > 2 && !isValidUrl ? 1 : 0;
   }
 
   /** Returns whether {@code id} starts with a label such as com, and has no top-level domain. */

@@ -86,6 +86,7 @@ class HostNamesTest {
     "www.example.com, -1",
     "de.example.com, -1",
     "//com.example.www, 1",
+    "https://edu.gov.ru/news, 0",
     "https://www.example.com/com.example.www, -1"
   })
   void ratesReversedNotation(String id, int expectedVote) {
