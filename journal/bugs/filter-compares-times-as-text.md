@@ -33,3 +33,11 @@
 - **Cost and limits.** A process loads the names of all locales once, when it orders text that has a year or two short numbers and is no known time. That took from 6 s to a minute on an overloaded machine, and about 15 MB of heap. Names that the JDK lacks, and years of other calendars than the Gregorian and the Buddhist, are text.
 
 The property test then failed for Duala, where `may` is October: a date that looked English got no other interpretation. It now does if the other side is not English.
+
+## A crawl's name loaded all month names
+
+- **Found by** a tester of the fix. With `--filter 'crawl>=CC-MAIN-2024-22'`, the coordinator used 15 s of CPU time and kept 16 MB of heap, and a job of 2 s took 23 s on a loaded machine.
+- **Cause.** The literal was parsed with the condition, and any word before a year may be a month.
+- **Fix.** `LocalizedDate.Literal` is parsed for the first value that may be a date. A value that differs only in digits from a literal that starts its numbers with the year needs no names.
+- **Test.** `LocalizedLiteralTest`.
+- **Limit.** Values with a year and other words than the literal's still load the names.

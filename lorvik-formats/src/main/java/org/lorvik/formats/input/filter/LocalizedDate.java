@@ -9,6 +9,7 @@ import java.util.function.IntPredicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,8 +68,68 @@ record LocalizedDate(TimeText time, @Nullable BitSet languages) {
     return dates;
   }
 
-  /** Returns whether {@code value} and a literal, in one language, contradict the text order. */
-  static boolean contradictsResult(
+  /**
+   * A filter's literal. It loads the month names, which takes seconds, only if a value needs them.
+   */
+  static final class Literal {
+    /** A year, and at most a number or a month and a day after it, as in CC-MAIN-2024-22. */
+    private static final Pattern YEAR_FIRST =
+        Pattern.compile("\\P{Nd}*+\\d{4}(?:\\P{Nd}++\\d++|-\\d\\d-\\d\\d)?\\P{Nd}*+");
+
+    private static final Pattern DIGIT = Pattern.compile("\\d");
+
+    private final String text;
+    private final boolean mayBeDate;
+
+    /**
+     * The values with this shape have the literal's words, so their text order is chronological.
+     */
+    private final @Nullable String orderedShape;
+
+    private @Nullable List<LocalizedDate> dates;
+
+    Literal(String text) {
+      this.text = text;
+      mayBeDate = mayBeDate(text);
+      orderedShape = YEAR_FIRST.matcher(text).matches() ? getShape(text) : null;
+    }
+
+    /** Returns whether a lookup of month names is needed to compare {@code value}. */
+    boolean mayContradict(String value) {
+      return mayBeDate && !getShape(value).equals(orderedShape) && mayBeDate(value);
+    }
+
+    /**
+     * Returns whether {@code value} and the literal, in one language, contradict the text order.
+     */
+    boolean contradictsResult(String value, IntPredicate acceptsOrder, boolean textResult) {
+      if (!mayContradict(value)) {
+        return false;
+      }
+      if (dates == null) {
+        dates = parseText(text);
+      }
+      return LocalizedDate.contradictsResult(value, text, dates, acceptsOrder, textResult);
+    }
+
+    private static String getShape(String text) {
+      return DIGIT.matcher(text).replaceAll("0");
+    }
+
+    private static boolean mayBeDate(String text) {
+      return InformalTimes.parseText(text) != null
+          || YEAR_OR_TWO_NUMBERS
+              .matcher(
+                  MonthNames.TOKEN
+                      .matcher(text)
+                      .results()
+                      .map(MonthNames::normalizeToken)
+                      .collect(Collectors.joining(" ")))
+              .find();
+    }
+  }
+
+  private static boolean contradictsResult(
       String value,
       String literal,
       List<LocalizedDate> literalDates,

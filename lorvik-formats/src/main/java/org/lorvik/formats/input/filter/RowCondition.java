@@ -289,13 +289,13 @@ public final class RowCondition {
   private TimeCheck createTimeCheck(String literal, IntPredicate acceptsOrder, boolean isOrdered) {
     TimeText literalTime = parseTime(literal, isOrdered);
     String literalOffset = findZoneOffset(literal, isOrdered);
-    List<LocalizedDate> literalDates = isOrdered ? LocalizedDate.parseText(literal) : List.of();
+    var localizedLiteral = new LocalizedDate.Literal(literal);
     TimeCheck localizedCheck =
         (value, textResult) -> {
-          if (!hasStringIds
+          if (isOrdered
+              && !hasStringIds
               && !value.equals(literal)
-              && LocalizedDate.contradictsResult(
-                  value, literal, literalDates, acceptsOrder, textResult)) {
+              && localizedLiteral.contradictsResult(value, acceptsOrder, textResult)) {
             throw createOrderError(value, literal);
           }
           return textResult;
