@@ -188,6 +188,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Verdicts on leads](lead-verdicts.md)
 - [Suspected bugs without a test](leads.md)
 - [Where the manual promised less than the requirements](weaker-promises.md)
+- [Saving shards without a barrier](saved-shards.md)
+- [Twelve contradictions between the documents](contradictions.md)
 - [Running every test after many fixes at once](whole-suite.md)
 
 ## Measurements and history

@@ -6,7 +6,7 @@ A model listed the first 15 cases at `594b93c`, and another the later ones at `4
 |---|---|---|
 | W-1 | `--checkpoint-interval 0` and `global-rollback` roll all partitions back | **The user's choice.** Neither is a default. The first turns off the log that a confined recovery needs, and the second asks for the rollback. A [drain](bugs/drain-without-log.md) no longer causes one. |
 | W-2 | A damaged checkpoint rolls all partitions back | **Fixed** by [a replica](bugs/damaged-file-rolls-back-healthy.md). If both copies are damaged, the state no longer exists. |
-| W-3 | A damaged log or edge file, or a broken link, evicts a running worker | **Fixed** for [logs](bugs/damaged-file-rolls-back-healthy.md), [edge files](bugs/damaged-edges-evict-forever.md) and [short link faults](bugs/short-reset-evicts-worker.md). **Open** for a lasting cut: one side counts as failed and is recomputed, although it could checkpoint and move. That was not tried. |
+| W-3 | A damaged log or edge file, or a broken link, evicts a running worker | **Fixed** for [logs](bugs/damaged-file-rolls-back-healthy.md), [edge files](bugs/damaged-edges-evict-forever.md) and [short link faults](bugs/short-reset-evicts-worker.md). For a lasting cut, one side [saves its shards](saved-shards.md). |
 | W-4 | Losses after a move or a recovery from peers roll restored partitions back | **[Fixed](bugs/rollback-after-move.md).** Four or more losses can still restart a running recovery from storage, since its peer checkpoint is gone and the restored shards have no earlier log. Only lost partitions take part. |
 | W-5 | An adopter's lack of memory resets a recovering partition | **Open**, and rarer since any buffer can be evicted: it needs a spill file above its budget. Only lost partitions repeat their redo, unless the worker also exhausts the file's reserve, and so drops its own partitions. Avoiding that needs a second copy of the state in each superstep, or a bound on a program's messages. Neither was tried. |
 | W-6 | An import restarts whole after a leader change and a loss, at its fifth loss, or for an unreadable run | **Open**, and costs only time: no vertex has computed yet, and the graph is the same. The last two restarts bound the retries, and two restarts move the runs to storage. The first needs [the lineage](import-recovery.md) in the Raft log, which was not tried. |

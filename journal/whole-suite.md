@@ -22,3 +22,6 @@ Each group of 8 cores ran four or five tests at once, on the merge of the first 
 Git merged two changes without a conflict that were wrong together: a segment's size came to include its index, and a saved log took its index's offset from those sizes. Reading the diffs found it.
 
 Whole jobs with 100M edges, in three alternating runs against `cff25c5c`, wrote equal bytes in all seven rows. Together they took 46 s (46 to 48) against 49 (44 to 55), on a busy host.
+
+`PeerCheckpointTest` used a notice beside three losses to get a checkpoint of the last superstep, and added workers after the following move. Such a notice now saves shards instead, so the workers never came.
+It now requests a drain, which takes the same path as before, and keeps its assertions. A new case covers the notice.

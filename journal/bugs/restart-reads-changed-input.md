@@ -12,6 +12,5 @@
 Damaged runs restarted all stages, also if the imported graph was intact, which failed a job whose import an earlier release had finished. A restart now keeps the failed stage's state and topics.
 A job with incomplete pins continues from the finished graph or step in that state, as after the upgrade itself (`InputPinsTest.upgradeKeepsAnImportedGraph`, `StageResultsTest`, `operator/power_loss_after_upgrade_fails_job`).
 Other jobs still read their input again, which also repairs a damaged graph.
-Still open: damaged runs restart all stages, also if the imported graph is intact. That fails a job whose import an earlier release has finished (`operator/power_loss_after_upgrade_fails_job`).
 
 **The reverse case,** a lead from reading: a list that was an empty write had no pin, so a restart read the files that it had gained. It is now pinned without files, which also covers the case above (`InputPinsTest`).

@@ -118,6 +118,35 @@ class PeerCheckpointTest {
     runSeedsUntil("output during load", seed -> interruptOutputTwice(seed, 30 * EventQueue.SECOND));
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void noticeBesideLossesDuringTheOutputSavesShards(long seed) {
+    Consumer<Cluster> faults =
+        cluster -> {
+          runAfterEvent(
+              cluster,
+              "WRITING_OUTPUT",
+              () -> {
+                interruptLongOutput(cluster);
+                findLiveWorker(cluster).leaveCluster(25 * EventQueue.SECOND, () -> {});
+              });
+          runAfterEvent(
+              cluster,
+              "saved shard",
+              () -> IntStream.range(0, WORKER_COUNT).forEach(_ -> cluster.addWorker()));
+        };
+    assertThat(runJob(seed, /* minWorkers= */ WORKER_COUNT, faults))
+        .containsKeys("saved shard", "worker left", "completed recovery")
+        .doesNotContainKey(ROLLBACK);
+  }
+
+  private static WorkerNode findLiveWorker(Cluster cluster) {
+    return cluster.workers.stream()
+        .filter(worker -> worker.process.isAlive())
+        .findFirst()
+        .orElseThrow();
+  }
+
   private static Map<String, Integer> interruptOutputTwice(long seed, long slowLoadDuration) {
     Consumer<Cluster> faults =
         cluster -> {
@@ -127,11 +156,9 @@ class PeerCheckpointTest {
               "WRITING_OUTPUT",
               () -> {
                 interruptLongOutput(cluster);
-                cluster.workers.stream()
-                    .filter(worker -> worker.process.isAlive())
-                    .findFirst()
-                    .orElseThrow()
-                    .leaveCluster(25 * EventQueue.SECOND, () -> {});
+                WorkerNode drainedWorker = findLiveWorker(cluster);
+                drainedWorker.isLeaving = true;
+                var _ = PausedJobTest.getLeader(cluster).drainWorker(drainedWorker.getId());
               });
           runAfterEvent(
               cluster,
