@@ -92,3 +92,5 @@ Model testers listed the first table's at `594b93c` as possible losses or wrong 
 | An old graph without a recorded direction has some undirected edges | Its manifest and edges equal those of a directed graph with reciprocal links: the rows `1,2,Undirected` and `2,3,Directed` were stored like `1 2`, `2 1` and `2 3`. Refusing both would refuse almost every old web graph. |
 | A restarted update reads a formerly empty change list | [Reproduced and fixed](bugs/restart-reads-changed-input.md) |
 | `S3Download` ignores `Content-Range` | [Reproduced and fixed](bugs/s3-content-range-ignored.md) |
+| Seed 300303: a shard "was revoked from a worker with enough memory" | The checker was wrong. The adopter's disk was full when the job paused, but another job's superstep on that worker then erased the evidence. Each job now keeps it until its next epoch, for its recovering shards only. |
+| The simulator accepts a needless save | It now requires a notice, or an earlier fault of one of the worker's links. |

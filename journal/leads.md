@@ -31,12 +31,6 @@ Models found these by reading the code, or saw them once. The README's known iss
 
 ## Hangs and leaks
 
-- A job that is paused below its minimum keeps "saves its partitions" in its reason after the save.
-- The simulator accepts a needless save, which restarts recovering shards: `ComputeHistory` requires no link fault or notice for one, and `savingMembers` is never cleared.
-- Seed 407363 does not terminate: three jobs wait for full disks, and the leader repeats `allocate_workers` and `activate_job` every few milliseconds.
-  In seeds 403345 and 406553 every worker leaves, and a superstep is computed again. Their causes were not analysed. They are 3 of 10,000 new seeds at `95157155`.
-- Seed 300303 fails with "shard 3 was revoked from a worker with enough memory". An adopter gave up a recovering shard on a full disk, another job ran, and the disk was free again at the next epoch.
-  The checker judges the disk at that epoch, and not at the abandonment. No healthy shard is involved. The checker is unchanged.
 - A glob's directory with over 20,000 S3 objects below it costs one serial LIST request per subdirectory.
 - OOM kills of workers without a lasting data directory fail a jar's job only after 12 exits, and never a built-in one. Workers could report their kernel's count of OOM kills.
 - A paused job [blocks the queue](bugs/unmounted-output-blocks-queue.md) if it must reload a stored graph from an unmounted share, if its output's disk is full, or if it has no checkpoints.

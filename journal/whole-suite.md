@@ -12,7 +12,7 @@ Each group of 8 cores ran four or five tests at once, on the merge of the first 
 |---|---|
 | The 351 process tests of CI | 11 minutes on 24 cores. Four failed, for the first two causes below. |
 | The 320 others | 15 minutes on 32 cores. Three failed, for the last two causes. |
-| Seeds 0 to 999, and 3,600 others | Only [300303](leads.md#hangs-and-leaks) failed. |
+| Seeds 0 to 999, and 3,600 others | Only [300303](lead-verdicts.md) failed. |
 | 1,000 workers | Not run: they need 113 GiB, and the machine has 62. |
 
 - Punching holes gave the spill file a second descriptor. Two tests flipped bits through every descriptor, and so restored them. One failed its setup; **the other passed without any damage**. Both now damage each file once.

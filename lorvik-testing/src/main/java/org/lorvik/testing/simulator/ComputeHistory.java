@@ -56,6 +56,8 @@ final class ComputeHistory {
   private final Map<Execution, List<Caller>> callers = new HashMap<>();
   // The shards of the running recovery.
   private final Set<ShardAssignment> adoptedShards = new HashSet<>();
+  // Those whose owner's disk was full at this job's pause in this epoch. Another job may run since.
+  private final Set<ShardAssignment> refusedShards = new HashSet<>();
   // Lost since the last epoch. A worker that missed its admission returns with its incarnation.
   private final Set<ShardAssignment> evictedShards = new HashSet<>();
   // For each of those, the last record that was made without it.
@@ -108,6 +110,10 @@ final class ComputeHistory {
             .allMatch(each -> each.getCompletedSuperstep() == committedSuperstep)) {
       recoveringPartitions.clear();
     }
+  }
+
+  String getStateReason() {
+    return stateReason;
   }
 
   boolean hasChangedPlacement() {
@@ -174,6 +180,10 @@ final class ComputeHistory {
       adoptedShards.clear();
     } else if (command.hasSetState()) {
       stateReason = command.getSetState().getReason();
+      adoptedShards.stream()
+          .filter(shard -> cluster.fullDiskMembers.contains(shard.getIncarnation()))
+          .filter(_ -> stateReason.startsWith("not enough memory"))
+          .forEach(refusedShards::add);
     } else if (command.hasSetGraph()) {
       readPartitions(command.getSetGraph());
     } else if (command.hasStartEpoch()) {
@@ -451,6 +461,7 @@ final class ComputeHistory {
         }
         checkThat(
             mayLackMemory(shard.getIncarnation())
+                || refusedShards.contains(shard)
                 || cluster.exhaustedMembers.contains(shard.getIncarnation()),
             Invariant.CONFINED_RECOVERY,
             () -> "shard " + shard.getId() + " was revoked from a worker with enough memory");
@@ -475,6 +486,7 @@ final class ComputeHistory {
     replayShardsByEpoch.put(cluster.log.getLastEpoch(), start.getReplayShardsList());
     transferCalls(start);
     evictedShards.clear();
+    refusedShards.clear();
     shards = start.getShardsList();
   }
 

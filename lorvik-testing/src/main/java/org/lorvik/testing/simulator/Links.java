@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The directed links between hosts. A blocked link delays its packets, as TCP retransmits them. */
@@ -65,6 +66,11 @@ final class Links {
   boolean wasFaultyAfter(int first, int second, long time) {
     return Stream.of(blockEndTimes, rejectionEndTimes)
         .anyMatch(endTimes -> Math.max(endTimes[first][second], endTimes[second][first]) > time);
+  }
+
+  /** Returns whether any link of {@code host} has been blocked or rejected. */
+  boolean hasHadFault(int host) {
+    return IntStream.range(0, HOST_COUNT).anyMatch(other -> wasFaultyAfter(host, other, 0));
   }
 
   /** Returns the periods in which either direction was blocked or rejected. */

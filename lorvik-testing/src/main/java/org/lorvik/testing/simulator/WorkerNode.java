@@ -207,6 +207,10 @@ final class WorkerNode implements WorkerNetwork {
       cluster.countEvent("peer checkpoint request");
     }
     if (message.hasSaveShards()) {
+      checkThat(
+          cluster.drainedMembers.contains(incarnation) || cluster.links.hasHadFault(host),
+          Invariant.CONFINED_RECOVERY,
+          () -> getId() + " must save its shards without a notice or a link fault");
       cluster.savingMembers.add(incarnation);
       cluster.countEvent("save request");
     }

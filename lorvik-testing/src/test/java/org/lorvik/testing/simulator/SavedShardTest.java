@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.lorvik.testing.simulator.EventQueue.SECOND;
 import static org.lorvik.testing.simulator.FaultScripts.runAfterEvent;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,24 @@ class SavedShardTest {
             });
 
     assertThat(result.eventCounts).containsEntry("worker left", 2).containsKey("resumed shard");
+  }
+
+  @Test
+  void pauseNamesNoCompletedSave() {
+    List<String> reasons = new ArrayList<>();
+    runJob(
+        Workload.Program.PAGERANK,
+        cluster -> {
+          cluster.faults.restartWorker(cluster.workers.getFirst(), 30 * SECOND);
+          for (WorkerNode worker : List.copyOf(cluster.workers.subList(1, 3))) {
+            worker.leaveCluster(
+                25 * SECOND, () -> cluster.faults.restartWorker(worker, 30 * SECOND));
+          }
+          cluster.queue.scheduleEvent(
+              20 * SECOND, () -> reasons.add(cluster.jobs.getFirst().history.getStateReason()));
+        });
+
+    assertThat(reasons).containsExactly("0 workers are alive, but the job needs at least 1");
   }
 
   @Test

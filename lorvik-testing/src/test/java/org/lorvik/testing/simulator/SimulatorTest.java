@@ -86,6 +86,19 @@ class SimulatorTest {
     assertThatCode(() -> Simulation.runSeed(seed, false)).doesNotThrowAnyException();
   }
 
+  /** See journal/bugs/paused-jobs-exchange-workers.md. */
+  @Test
+  void jobsThatWaitForFullDisksComplete() {
+    assertThatCode(() -> Simulation.runSeed(407363, false)).doesNotThrowAnyException();
+  }
+
+  /** See journal/bugs/notices-lose-started-superstep.md. */
+  @ParameterizedTest
+  @ValueSource(longs = {403345, 406553})
+  void noticesForAllWorkersSaveStartedSuperstep(long seed) {
+    assertThatCode(() -> Simulation.runSeed(seed, false)).doesNotThrowAnyException();
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"SSSP", "BFS", "WCC", "CDLP"})
   void outputFilesIgnoreTheVertexOrder(Workload.Program program) {

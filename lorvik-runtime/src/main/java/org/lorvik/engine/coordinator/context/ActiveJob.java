@@ -137,6 +137,12 @@ public final class ActiveJob {
     }
   }
 
+  /** Removes the reason of a recovery or a save from the reason of the job's pause. */
+  public void clearConcealedReason() {
+    concealedReason = "";
+    proposeVisibleState();
+  }
+
   /** Shows the job as paused while {@code error} is present, unless it has another error. */
   public void setStall(Optional<JobError> error) {
     if (!error.equals(stall)) {

@@ -505,10 +505,12 @@ final class EpochBarrier {
 
   private void holdBarrier(int superstep) {
     isHeld = true;
+    records.markHeld(superstep);
     checkpoints.forceCheckpoint(superstep, superstep);
   }
 
   private void startSuperstep(int superstep, @Nullable SuperstepRecord previous) {
+    records.markStarted(superstep);
     RunSuperstep.Builder run =
         RunSuperstep.newBuilder()
             .setSuperstep(superstep)

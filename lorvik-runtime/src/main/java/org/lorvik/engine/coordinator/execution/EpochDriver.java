@@ -75,6 +75,7 @@ final class EpochDriver {
   private JarCopy jarCopy = JarCopy.NO_FAILURE;
   // Shown until the recovery completes, which may take several epochs.
   private String recoveryReason = "";
+  private boolean isSaving;
 
   EpochDriver(
       JobStateMachine machine,
@@ -174,7 +175,7 @@ final class EpochDriver {
 
   /** Returns whether a checkpoint or a save can add the owners' supersteps to storage. */
   private boolean canSaveWork() {
-    return (job.getReplicated().getCheckpointSuperstep() < records.getCount() - 1
+    return (job.getReplicated().getCheckpointSuperstep() < records.getLastStartedSuperstep()
             && !hasUnownedShard())
         || !listOwnersWithoutBarrier().isEmpty();
   }
@@ -205,7 +206,11 @@ final class EpochDriver {
       return false;
     }
     List<Long> owners = saver.listAwaitedOwners(listOwnersWithoutBarrier());
-    if (owners.isEmpty()) {
+    if (isSaving && owners.isEmpty()) {
+      job.clearConcealedReason();
+    }
+    isSaving = !owners.isEmpty();
+    if (!isSaving) {
       return false;
     }
     if (machine.getState() instanceof Running) {

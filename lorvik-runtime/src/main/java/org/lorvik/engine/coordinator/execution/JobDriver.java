@@ -202,12 +202,14 @@ public final class JobDriver {
     }
   }
 
-  /** Starts the timeout of each drain or checkpoint for which the job has just got the workers. */
+  /** Starts the timeouts of a pause, drain or checkpoint once the job has got the workers. */
   public void startTimeouts() {
     if (!isActive() || !isCheckpointRequested()) {
       checkpointDeadlineMillis = context.getNowMillis() + Timeouts.DRAIN_TIMEOUT_MILLIS;
     }
     if (!isActive()) {
+      // An inactive job does not advance while an allocation is proposed.
+      lastUnpausedMillis = context.getNowMillis();
       requestedDrains = findDrainableOwners();
       return;
     }

@@ -53,6 +53,8 @@ final class RecordSequence {
   private String masterError = "";
   private int masterFailureCount;
   private @Nullable SuperstepRecord nextRecord;
+  // Whether a shard may have computed the superstep that follows the last record.
+  private boolean isNextSuperstepStarted;
 
   RecordSequence(
       ActiveJob job,
@@ -68,6 +70,22 @@ final class RecordSequence {
     this.history = job.getReplicated().getHistory();
     this.archivedRecords = new ArchivedRecords(job, context, onError);
     this.lastRecordNanos = context.getNowNanos();
+    // An earlier leader may have started it.
+    this.isNextSuperstepStarted = !job.getShards().isEmpty() && !job.getReplicated().isUnloaded();
+  }
+
+  /** Returns the last superstep that a shard may have computed, with or without a record. */
+  int getLastStartedSuperstep() {
+    return getCount() - (isNextSuperstepStarted && !hasHalted() ? 0 : 1);
+  }
+
+  void markStarted(int superstep) {
+    isNextSuperstepStarted |= superstep == getCount();
+  }
+
+  /** Records that every shard waits at the barrier after {@code superstep}. */
+  void markHeld(int superstep) {
+    isNextSuperstepStarted &= superstep != getCount() - 1;
   }
 
   int getCount() {
@@ -222,6 +240,7 @@ final class RecordSequence {
     masterError = "";
     masterFailureCount = 0;
     nextRecord = null;
+    isNextSuperstepStarted = false;
     proposedRecords.put(record.getSuperstep(), record);
     job.proposeCommand(
         Command.newBuilder().setAppendRecord(record),
