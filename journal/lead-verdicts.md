@@ -94,3 +94,4 @@ Model testers listed the first table's at `594b93c` as possible losses or wrong 
 | `S3Download` ignores `Content-Range` | [Reproduced and fixed](bugs/s3-content-range-ignored.md) |
 | Seed 300303: a shard "was revoked from a worker with enough memory" | The checker was wrong. The adopter's disk was full when the job paused, but another job's superstep on that worker then erased the evidence. Each job now keeps it until its next epoch, for its recovering shards only. |
 | The simulator accepts a needless save | It now requires a notice, or an earlier fault of one of the worker's links. |
+| Seed 501346 does not terminate | The simulator was wrong. It still dropped frames for 46 earlier resets, one by one, but counted the timeout from the last reset. It now counts from the last dropped frame, and the job completes. |

@@ -78,7 +78,10 @@ final class FaultInjector {
 
   boolean drawFrameLoss() {
     boolean isLost = pendingFrameLossCount > 0 && queue.drawBoolean(0.2);
-    pendingFrameLossCount -= isLost ? 1 : 0;
+    if (isLost) {
+      pendingFrameLossCount--;
+      extendEndTime(0);
+    }
     return isLost;
   }
 

@@ -92,6 +92,13 @@ class SimulatorTest {
     assertThatCode(() -> Simulation.runSeed(407363, false)).doesNotThrowAnyException();
   }
 
+  /** See journal/bugs/repaired-link-evicts-worker.md. */
+  @ParameterizedTest
+  @ValueSource(longs = {200500309, 200501363})
+  void linkRepairDuringSaveCancelsEviction(long seed) {
+    assertThatCode(() -> Simulation.runSeed(seed, false)).doesNotThrowAnyException();
+  }
+
   /** See journal/bugs/notices-lose-started-superstep.md. */
   @ParameterizedTest
   @ValueSource(longs = {403345, 406553})

@@ -40,9 +40,11 @@ final class ShardSaver {
   private static final class Attempt {
     final String directory;
     final long connectionId;
+    final String cause;
     @Nullable ShardsSaved result;
 
-    Attempt(String directory, long connectionId) {
+    Attempt(String directory, long connectionId, String cause) {
+      this.cause = cause;
       this.directory = directory;
       this.connectionId = connectionId;
     }
@@ -117,7 +119,7 @@ final class ShardSaver {
         requestSave(owner);
       } else if (attempt != null && attempt.result != null) {
         attemptsByOwner.remove(owner);
-        Optional<Command.Builder> command = finishAttempt(owner, attempt.result);
+        Optional<Command.Builder> command = finishAttempt(owner, attempt.result, attempt.cause);
         if (command.isPresent()) {
           return command;
         }
@@ -148,7 +150,9 @@ final class ShardSaver {
   private void requestSave(long owner) {
     String directory =
         CheckpointRetention.getSaveDirectory(job, context.getTerm() + "-" + attemptCount++);
-    attemptsByOwner.put(owner, new Attempt(directory, workers.getConnectionId(owner)));
+    String cause =
+        failures.getEvictionGate().findDeferredCause(owner).orElse(WorkerRegistry.RELEASE_CAUSE);
+    attemptsByOwner.put(owner, new Attempt(directory, workers.getConnectionId(owner), cause));
     SaveShards.Builder request =
         SaveShards.newBuilder()
             .setDirectory(directory)
@@ -157,7 +161,7 @@ final class ShardSaver {
     workers.sendMessage(owner, messages.createMessage().setSaveShards(request).build());
   }
 
-  private Optional<Command.Builder> finishAttempt(long owner, ShardsSaved result) {
+  private Optional<Command.Builder> finishAttempt(long owner, ShardsSaved result, String cause) {
     outagesByOwner.remove(owner);
     // The saved shards have only the digests from which no master could make these records again.
     records.adoptRecords(
@@ -168,8 +172,6 @@ final class ShardSaver {
       return Optional.empty();
     }
     ReplicatedJob data = job.getReplicated();
-    String cause =
-        failures.getEvictionGate().findDeferredCause(owner).orElse(WorkerRegistry.RELEASE_CAUSE);
     Command.Builder command = Command.newBuilder().setResetWorker(owner).setResetCause(cause);
     for (ShardAssignment shard : listHealthyShards(owner)) {
       // A resumed shard that its owner has not loaded keeps its save.

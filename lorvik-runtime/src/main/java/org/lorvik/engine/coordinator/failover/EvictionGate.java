@@ -14,10 +14,14 @@ import org.lorvik.engine.coordinator.metadata.SavedShards;
 
 /** The check before every eviction: a worker that can save its healthy shards does that first. */
 public final class EvictionGate {
+  /** {@code number} distinguishes it from an earlier one of that worker, whose timer still runs. */
+  private record Deferral(Evict eviction, long number) {}
+
   private final LeaderContext context;
   private final ClusterState cluster;
   private final Consumer<Evict> evictWorker;
-  private final Map<Long, Evict> deferredEvictions = new HashMap<>();
+  private final Map<Long, Deferral> deferredEvictions = new HashMap<>();
+  private long deferralCount;
 
   EvictionGate(LeaderContext context, ClusterState cluster, Consumer<Evict> evictWorker) {
     this.context = context;
@@ -32,7 +36,8 @@ public final class EvictionGate {
 
   /** Returns the cause of the eviction that waits for the save of {@code incarnation}. */
   public Optional<String> findDeferredCause(long incarnation) {
-    return Optional.ofNullable(deferredEvictions.get(incarnation)).map(Evict::cause);
+    return Optional.ofNullable(deferredEvictions.get(incarnation))
+        .map(deferral -> deferral.eviction().cause());
   }
 
   /**
@@ -43,15 +48,24 @@ public final class EvictionGate {
    *     repeat
    */
   public void completeSave(long incarnation, boolean hasLostShard) {
-    Evict eviction = deferredEvictions.remove(incarnation);
-    if (eviction != null && !hasLostShard) {
-      requestEviction(eviction);
+    Deferral deferral = deferredEvictions.remove(incarnation);
+    if (deferral != null && !hasLostShard) {
+      requestEviction(deferral.eviction());
     }
   }
 
   /** Evicts the worker if that was deferred. */
   public void failSave(long incarnation) {
-    Optional.ofNullable(deferredEvictions.remove(incarnation)).ifPresent(evictWorker);
+    Optional.ofNullable(deferredEvictions.remove(incarnation))
+        .map(Deferral::eviction)
+        .ifPresent(evictWorker);
+  }
+
+  /** Drops the deferred eviction of a worker whose links work again. A started save completes. */
+  void cancelEviction(String workerId) {
+    cluster.getWorkers().values().stream()
+        .filter(worker -> worker.getId().equals(workerId))
+        .forEach(worker -> deferredEvictions.remove(worker.getIncarnation()));
   }
 
   /**
@@ -71,11 +85,18 @@ public final class EvictionGate {
     }
     if (!SavedShards.canSaveShards(job)) {
       evictWorker.accept(eviction);
-    } else if (deferredEvictions.putIfAbsent(incarnation, eviction) == null) {
+    } else if (!deferredEvictions.containsKey(incarnation)) {
+      Deferral deferral = new Deferral(eviction, deferralCount++);
+      deferredEvictions.put(incarnation, deferral);
       // A longer wait would cost more than the redo.
       double redoMillis = job.getMillisSinceCheckpoint() + job.getLastSuperstepMillis();
       context.scheduleCallback(
-          Timeouts.MIN_SAVE_TIMEOUT_MILLIS + (long) redoMillis, () -> failSave(incarnation));
+          Timeouts.MIN_SAVE_TIMEOUT_MILLIS + (long) redoMillis,
+          () -> {
+            if (deferredEvictions.remove(incarnation, deferral)) {
+              evictWorker.accept(eviction);
+            }
+          });
     }
   }
 }

@@ -100,6 +100,7 @@ public final class FailureHandler {
       case Unblock(String workerId, Blocklist.Reason reason) -> {
         if (reason == Blocklist.Reason.LINK_FAULT) {
           LOGGER.info("the links of worker {} work again", workerId);
+          evictionGate.cancelEviction(workerId);
         }
         workers.getBlocklist().unblockWorker(workerId, reason);
       }
