@@ -15,6 +15,7 @@
 ## A zeroed last gzip member
 
 - **Found by** a model that did not write the code, as a lead. A crash after an append can leave such a file, whose last edges were lost.
-- **Fix.** Padding fills a block, so zeros that could hold a member are an error unless the file's size is a multiple of 512.
-- **Test.** `CompressionTest`. Its padded file had an arbitrary size, and now ends at a block.
-- **Limit.** One such file in 512 has the bytes of a padded one, and is read.
+- **Fix.** Zeros that could hold a member, which are over 20, are an error. It names the size to which a padded file can be truncated.
+- **Wrong first fix.** It accepted a file whose size is a multiple of 512 as padded. One damaged file in 512 has that size by chance, and its bytes equal those of a padded file, so only an error prevents the loss.
+- **Test.** `CompressionTest.refusesZeroedGzipTailThatEndsAtBlockBoundary`. The test of accepted padding now has 20 bytes.
+- **Cost.** A file that was padded to a block, as by `dd conv=sync`, must be truncated. Release 950fe023 read it.

@@ -14,7 +14,8 @@ public enum Compression {
   GZIP("gzip", "1f8b", ""),
   // The second pattern is a skippable frame, with which pzstd starts a file.
   ZSTD("zstd", "28b52ffd|5.2a4d18", ""),
-  BZIP2("bzip2", "425a683.(3141|1772)", ""),
+  // The first block's magic number is printable, so a prefix counts only at the end of the file.
+  BZIP2("bzip2", "425a683.(3141(59265359|.{0,6}$)|1772)", ""),
   FRAMED_SNAPPY("Snappy", "ff060000734e", ""),
   HADOOP_SNAPPY("Hadoop Snappy", "0[0-4]", ".snappy"),
   ZLIB("deflate", "78(01|5e|9c|da)", ".deflate"),
@@ -23,6 +24,8 @@ public enum Compression {
   LZO("LZO", "894c5a4f", ""),
   XZ("xz", "fd377a585a00", ""),
   NONE("uncompressed", "", "");
+
+  private static final int MAX_MAGIC_BYTES = 10;
 
   public final String displayName;
   private final Pattern magicPattern;
@@ -35,7 +38,7 @@ public enum Compression {
   }
 
   public static Compression detectCompression(String location, byte[] head) {
-    String magic = HexFormat.of().formatHex(head, 0, Math.min(head.length, 6));
+    String magic = HexFormat.of().formatHex(head, 0, Math.min(head.length, MAX_MAGIC_BYTES));
     return Arrays.stream(values())
         .filter(each -> location.endsWith(each.extension))
         .filter(each -> each.magicPattern.matcher(magic).lookingAt())

@@ -6,13 +6,10 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.BoundedInputStream;
 
 /**
- * Decompresses concatenated gzip members, the last of which may be padded to a block. The JDK's
- * GZIPInputStream would also ignore a damaged header of a later member.
+ * Decompresses concatenated gzip members, and refuses trailing zeros that may have replaced one.
+ * The JDK's GZIPInputStream would ignore those, and a damaged header of a later member.
  */
 final class GzipMemberStream extends BlockInputStream {
-  /** Every block size of a tape or a disk is a multiple of this. */
-  private static final int BLOCK_BYTES = 512;
-
   /** A member's header and trailer, and an empty deflate stream. */
   private static final int EMPTY_MEMBER_BYTES = 20;
 
@@ -54,10 +51,10 @@ final class GzipMemberStream extends BlockInputStream {
       throw new IOException("data follows the zero padding");
     }
     long zeroCount = source.getCount() - memberEndOffset;
-    if (zeroCount > EMPTY_MEMBER_BYTES && source.getCount() % BLOCK_BYTES != 0) {
+    if (zeroCount > EMPTY_MEMBER_BYTES) {
       throw new IOException(
-          "it ends with %d zero bytes that fill no block of %d bytes, and may have replaced a member"
-              .formatted(zeroCount, BLOCK_BYTES));
+          "it ends with %d zero bytes, which may have replaced a member; if they are padding, truncate the file to %d bytes"
+              .formatted(zeroCount, memberEndOffset));
     }
     return false;
   }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +40,7 @@ class CompressionTest {
     try (OutputStream output =
         switch (extension) {
           case "gz" -> new GZIPOutputStream(content);
+          case "bz2" -> new BZip2CompressorOutputStream(content);
           case "zst" -> new ZstdOutputStream(content).setWindowLog(28);
           case "deflate" -> new DeflaterOutputStream(content);
           case "snappy" -> new SnappyHadoopCompatibleOutputStream(content);
@@ -109,9 +111,9 @@ class CompressionTest {
   }
 
   @Test
-  void acceptsZeroPaddingOnlyAfterTheLastGzipMember() throws IOException {
+  void acceptsShortZeroPaddingOnlyAfterTheLastGzipMember() throws IOException {
     appendStream("gz", 3);
-    content.write(new byte[102_400 - content.size()]);
+    content.write(new byte[20]);
     assertThat(readEdges("gz", content.toByteArray())).isEqualTo(expectedEdges);
     appendStream("gz", 3);
     assertThatThrownBy(() -> readEdges("gz", content.toByteArray()))
@@ -126,6 +128,33 @@ class CompressionTest {
     byte[] bytes = content.toByteArray();
     Arrays.fill(bytes, memberOffset, bytes.length, (byte) 0);
     assertThatThrownBy(() -> readEdges("gz", bytes)).hasMessageContaining("replaced a member");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {512, 102_400})
+  void refusesZeroedGzipTailThatEndsAtBlockBoundary(int fileSize) throws IOException {
+    appendStream("gz", 3);
+    assertThatThrownBy(() -> readEdges("gz", Arrays.copyOf(content.toByteArray(), fileSize)))
+        .hasMessageContainingAll("replaced a member", "to " + content.size() + " bytes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BZh91A", "BZh91Ax7Qp", "BZh11AY&S"})
+  void readsIdThatStartsLikeBzip2(String id) throws IOException {
+    byte[] bytes = (id + "\tid2\n" + id + "\tid3\n").getBytes(UTF_8);
+    assertThat(RecordedGraph.readBytes(bytes, "header=false", 1000).edges)
+        .containsExactly(id + ">id2", id + ">id3");
+  }
+
+  @Test
+  void rejectsTruncatedBzip2Header() throws IOException {
+    appendStream("bz2", 3);
+    assertThat(readEdges("bz2", content.toByteArray())).isEqualTo(expectedEdges);
+    for (int size = 6; size <= 12; size++) {
+      byte[] truncated = Arrays.copyOf(content.toByteArray(), size);
+      assertThatThrownBy(() -> readEdges("bz2", truncated))
+          .hasMessageContaining("truncated or corrupt");
+    }
   }
 
   @ParameterizedTest
