@@ -283,6 +283,33 @@ class DerivedGraphTest {
   }
 
   @Test
+  void contractionByDomainRefusesSingleReversedHostName() throws IOException {
+    for (String id : List.of("com.example.mail", "de.example.www", "http://org.example.www/a")) {
+      String[] lines =
+          IntStream.rangeClosed(0, 300)
+              .mapToObj(index -> index == 0 ? "source target" : "www.a" + index + ".com " + id)
+              .toArray(String[]::new);
+      ContractSpec.Builder byDomain =
+          ContractSpec.newBuilder().setBy("domain").setLocation(importLines(lines));
+      assertFailure(JobSpec.newBuilder().setContractGraph(byDomain), "'" + id + "'");
+    }
+  }
+
+  @Test
+  void contractionByDomainAcceptsPrivateTopLevelDomains() throws IOException {
+    for (String line :
+        List.of(
+            "https://app.acme.intranet/ https://net.acme.intranet/a",
+            "app.acme.intranet wiki.acme.intranet",
+            "https://app.acme.office1/ https://hr.acme.office1/")) {
+      ContractSpec.Builder byDomain =
+          ContractSpec.newBuilder().setBy("domain").setLocation(importLines("source target", line));
+      assertThat(readGraph(runJob(JobSpec.newBuilder().setContractGraph(byDomain))).vertices())
+          .containsExactly(line.contains("intranet") ? "acme.intranet" : "acme.office1");
+    }
+  }
+
+  @Test
   void updateReadsAListOfRemovalsWithoutAHeaderAndAnEmptyWrite() throws IOException {
     String graph = importLines("ann,bob", "bob,cy", "cy,ann");
     writeFile("mem:/added/_SUCCESS", Stream.of());

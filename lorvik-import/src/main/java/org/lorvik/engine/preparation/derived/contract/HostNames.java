@@ -31,6 +31,7 @@ final class HostNames {
           "corp",
           "example",
           "internal",
+          "intranet",
           "invalid",
           "lan",
           "local",
@@ -86,8 +87,8 @@ final class HostNames {
 
   /**
    * Returns 1 if {@code id} suggests the reversed notation of {@code com.example.www}, -1 if it
-   * contradicts it, and otherwise 0. The same holds for the host of a URL, except that one with a
-   * valid top-level domain, as in {@code https://edu.gov.ru/}, never suggests it.
+   * contradicts it, and otherwise 0. A URL, such as {@code https://hr.acme.lab1/}, suggests it only
+   * if {@link #isOnlyValidReversed} holds.
    */
   static int rateReversal(String id) {
     String host = findHost(id, /* usesVersion6Rules= */ false);
@@ -101,23 +102,57 @@ final class HostNames {
     String last = labels[labels.length - 1];
     int firstRank = rankTopLevelDomain(labels[0]);
     int lastRank = PRIVATE_TOP_LEVEL_DOMAINS.contains(last) ? 1 : rankTopLevelDomain(last);
-    boolean isValidUrl = lastRank > 0 && URL.matcher(id).lookingAt();
+    if (firstRank == 0 || firstRank < lastRank) {
+      return -1;
+    }
     // Two labels are one domain in either notation.
-    return firstRank == 0 || firstRank < lastRank
-        ? -1
-        : firstRank > lastRank && labels.length > 2 && !isValidUrl ? 1 : 0;
+    return firstRank > lastRank && labels.length > 2 && (!isUrl(id) || isOnlyValidReversed(id))
+        ? 1
+        : 0;
   }
 
-  /** Returns whether {@code id} starts with a label such as com, and has no top-level domain. */
+  /** Returns whether the host of {@code id} has a top-level domain only at its start. */
   static boolean isOnlyValidReversed(String id) {
     String host = findHost(id, /* usesVersion6Rules= */ false);
-    if (host == null || rateReversal(id) <= 0) {
+    return host != null && (hasReversedWww(host) || hasReversedOriginalDomain(host));
+  }
+
+  /**
+   * Returns whether {@code id}, with the host {@code host}, refuses its graph by itself. A crawl
+   * has truncated links such as {@code http://edu.example.c}, so a URL needs the last label www.
+   */
+  static boolean provesReversal(String id, String host) {
+    return hasReversedWww(host) || (hasReversedOriginalDomain(host) && !isUrl(id));
+  }
+
+  /** Matches {@code de.example.www}. */
+  private static boolean hasReversedWww(String host) {
+    return host.endsWith(".www")
+        && hasThreeLabels(host)
+        && rankTopLevelDomain(getFirstLabel(host)) > 0;
+  }
+
+  /** Matches {@code com.example.mail}. */
+  private static boolean hasReversedOriginalDomain(String host) {
+    if (!hasThreeLabels(host) || !ORIGINAL_TOP_LEVEL_DOMAINS.contains(getFirstLabel(host))) {
       return false;
     }
     String last = host.substring(host.lastIndexOf('.') + 1);
-    return ORIGINAL_TOP_LEVEL_DOMAINS.contains(host.substring(0, host.indexOf('.')))
+    return !HostSpellings.endsWithNumber(host)
         && !PRIVATE_TOP_LEVEL_DOMAINS.contains(last)
         && rankTopLevelDomain(last) == 0;
+  }
+
+  private static boolean hasThreeLabels(String host) {
+    return host.indexOf('.') < host.lastIndexOf('.');
+  }
+
+  private static String getFirstLabel(String host) {
+    return host.substring(0, host.indexOf('.'));
+  }
+
+  private static boolean isUrl(String id) {
+    return URL.matcher(id).lookingAt();
   }
 
   private static int rankTopLevelDomain(String label) {

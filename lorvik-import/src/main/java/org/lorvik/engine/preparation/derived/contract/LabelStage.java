@@ -100,10 +100,14 @@ public final class LabelStage implements DerivationStage {
     }
     // A crawl has a few malformed hosts, but a sample hardly ever has two of this kind.
     if (voteSum > 0 || reversedCount > 1) {
-      throw new JobFailedException(
-          "host names in the graph %s seem to start with their top-level domain, as '%s' does, but --by domain requires the order of www.example.com; import them in that order, or use --mapping"
-              .formatted(planner.step.getInput().getLocation(), example));
+      throw createReversalError(planner, example);
     }
+  }
+
+  private static JobFailedException createReversalError(DerivationTask task, String id) {
+    return new JobFailedException(
+        "host names in the graph %s seem to start with their top-level domain, as '%s' does, but --by domain requires the order of www.example.com; import them in that order, drop the rows of malformed ids, or use --mapping"
+            .formatted(task.step.getInput().getLocation(), id));
   }
 
   private static JobFailedException createIdError(DerivationTask task, String id) {
@@ -149,9 +153,13 @@ public final class LabelStage implements DerivationStage {
           addVertex(label);
           continue;
         }
-        String host = HostNames.findHost(new String(id, UTF_8), usesVersion6Rules);
+        String idText = new String(id, UTF_8);
+        String host = HostNames.findHost(idText, usesVersion6Rules);
         if (host == null) {
           throw createIdError(task, ids.formatId(rank));
+        }
+        if (isByDomain && !usesVersion6Rules && HostNames.provesReversal(idText, host)) {
+          throw createReversalError(task, ids.formatId(rank));
         }
         addVertex(
             (isByDomain ? HostNames.getRegistrableDomain(host, usesVersion6Rules) : host)

@@ -87,6 +87,11 @@ class HostNamesTest {
     "de.example.com, -1",
     "//com.example.www, 1",
     "https://edu.gov.ru/news, 0",
+    "https://app.acme.intranet/, 0",
+    "https://net.acme.intranet/, 0",
+    "https://hr.acme.office1/, 0",
+    "http://de.example.www/, 1",
+    "http://com.example.mail/, 1",
     "https://www.example.com/com.example.www, -1"
   })
   void ratesReversedNotation(String id, int expectedVote) {
