@@ -41,3 +41,14 @@ The property test then failed for Duala, where `may` is October: a date that loo
 - **Fix.** `LocalizedDate.Literal` is parsed for the first value that may be a date. A value that differs only in digits from a literal that starts its numbers with the year needs no names.
 - **Test.** `LocalizedLiteralTest`.
 - **Limit.** Values with a year and other words than the literal's still load the names.
+
+## Dzongkha and unknown month names
+
+- **Found by** a model, as the limits above: `2026-༡༠-01` sorted before `2026-༣-15`, and `2026-Fevrier-20` before `2026-Jan-15`.
+- **Cause.** Dzongkha abbreviates a month to its number, and every check of numeric dates knew only ASCII digits. A word that is no name of the JDK had no interpretation.
+- **Fix.** If either side has digits of another script, both are also parsed as numeric dates or times. If one side is a date with a day and a four-digit year, and no language explains the word in which the other differs, that word may be any month. A row is an error if any such interpretation contradicts the text order.
+- **Wrong guess.** That a shared language explains the words. In `10 de septbre de 2026`, `de` is itself a month name, so the language must also give two different months.
+- **Tests.** `TextOrderTest`. Its property now excludes only two Dzongkha dates of December, which have ASCII numbers alone.
+- **Cost.** One scan of each uncached value for such digits; not measured. Two spellings of one month, such as `Mär` and `März`, may be refused. So may text such as `2026-set-10` against `2026-run-10`, since `set` is September in Italian; 3 of 38 common words are month names in some language.
+- **Measured.** Of 3,944 random comparisons in the JDK's locales with their own digits, 109 gave a wrong row, and none does now. Another 11 were right and are now refused, as day and month are ambiguous.
+- **No fix is possible** if neither name is known, or without a day. `2026-Maerz-10` and `2026-Dezbr-9` have the form of `2026-run-10` and `2026-test-9`, and `Maerz 2026` that of `Ford 2026`. The documented order of such text is that of its bytes. Likewise, `15-12-25` may start with a day or a year. The manual states the precondition, and `inputs/ambiguous_names_misread` is expected to fail.

@@ -1,5 +1,6 @@
 package org.lorvik.formats.input.filter;
 
+import java.time.Month;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -37,6 +38,8 @@ record LocalizedDate(TimeText time, @Nullable BitSet languages) {
           Pattern.compile(WEEKDAY + "# " + DAY + WORDS + YEAR),
           Pattern.compile("# " + WORDS + YEAR + "(?:" + DAY + ")??" + WORDS + "\\z"));
 
+  private static final Pattern MONTH_NUMBER = Pattern.compile("0?[1-9]|1[0-2]");
+
   /** Saves most text the loading of the month names. */
   private static final Pattern YEAR_OR_TWO_NUMBERS =
       Pattern.compile("(?:^| )(?:(?:19|20|25)\\d\\d(?: |$)|\\d\\d? \\D.* \\d\\d(?: |$))");
@@ -61,11 +64,72 @@ record LocalizedDate(TimeText time, @Nullable BitSet languages) {
       for (int start = 0; start < tokens.size(); start++) {
         int maxEnd = Math.min(tokens.size(), start + MonthNames.MAX_TOKEN_COUNT);
         for (int end = start + 1; end <= maxEnd; end++) {
-          addDates(text, matches, tokens, start, end, dates);
+          var languagesByMonth = MonthNames.findMonths(tokens.subList(start, end));
+          if (!languagesByMonth.isEmpty()) {
+            for (Match match : findMatches(text, matches, tokens, start, end)) {
+              languagesByMonth.forEach(
+                  (month, languages) -> dates.add(match.createDate(month, languages)));
+            }
+          }
         }
       }
     }
     return dates;
+  }
+
+  /** Interprets a time or a date whose month is a number, with the digits of any script. */
+  private static List<LocalizedDate> parseNumbers(String original) {
+    String text = MonthNames.normalizeDigits(original);
+    TimeText time = InformalTimes.parseText(text);
+    if (time != null) {
+      return List.of(new LocalizedDate(time, null));
+    }
+    List<LocalizedDate> dates = new ArrayList<>();
+    if (text.length() <= MAX_TEXT_LENGTH) {
+      List<MatchResult> matches = MonthNames.TOKEN.matcher(text).results().toList();
+      List<String> tokens = matches.stream().map(MonthNames::normalizeToken).toList();
+      // A numeric month is the first or the second field.
+      for (int index = 0; index < Math.min(2, tokens.size()); index++) {
+        if (MONTH_NUMBER.matcher(tokens.get(index)).matches()) {
+          for (Match match : findMatches(text, matches, tokens, index, index + 1)) {
+            dates.add(match.createDate(Integer.parseInt(tokens.get(index)), null));
+          }
+        }
+      }
+    }
+    return dates;
+  }
+
+  /**
+   * Interprets as every month each word of {@code text} that differs from the token of {@code
+   * otherText} at its index. It requires a day and a four-digit year, unlike Ford 2026 or 12-AB-34.
+   */
+  private static List<LocalizedDate> parseUnknownNames(String text, String otherText) {
+    if (text.length() > MAX_TEXT_LENGTH) {
+      return List.of();
+    }
+    List<MatchResult> matches = MonthNames.TOKEN.matcher(text).results().toList();
+    List<String> tokens = matches.stream().map(MonthNames::normalizeToken).toList();
+    List<String> otherTokens =
+        MonthNames.TOKEN.matcher(otherText).results().map(MonthNames::normalizeToken).toList();
+    List<LocalizedDate> dates = new ArrayList<>();
+    for (int index = 0; tokens.size() == otherTokens.size() && index < tokens.size(); index++) {
+      String token = tokens.get(index);
+      if (!Character.isDigit(token.charAt(0)) && !token.equals(otherTokens.get(index))) {
+        for (Match match : findMatches(text, matches, tokens, index, index + 1)) {
+          if (match.fields.group("year").length() == "YYYY".length()) {
+            for (Month month : Month.values()) {
+              dates.add(match.createDate(month.getValue(), null));
+            }
+          }
+        }
+      }
+    }
+    return selectDatesWithDay(dates);
+  }
+
+  private static List<LocalizedDate> selectDatesWithDay(List<LocalizedDate> dates) {
+    return dates.stream().filter(date -> !date.time.date().endsWith("00")).toList();
   }
 
   /**
@@ -80,6 +144,7 @@ record LocalizedDate(TimeText time, @Nullable BitSet languages) {
 
     private final String text;
     private final boolean mayBeDate;
+    private final boolean hasNonAsciiDigit;
 
     /**
      * The values with this shape have the literal's words, so their text order is chronological.
@@ -91,6 +156,7 @@ record LocalizedDate(TimeText time, @Nullable BitSet languages) {
     Literal(String text) {
       this.text = text;
       mayBeDate = mayBeDate(text);
+      hasNonAsciiDigit = hasNonAsciiDigit(text);
       orderedShape = YEAR_FIRST.matcher(text).matches() ? getShape(text) : null;
     }
 
@@ -103,13 +169,28 @@ record LocalizedDate(TimeText time, @Nullable BitSet languages) {
      * Returns whether {@code value} and the literal, in one language, contradict the text order.
      */
     boolean contradictsResult(String value, IntPredicate acceptsOrder, boolean textResult) {
+      IntPredicate isContradiction = order -> acceptsOrder.test(order) != textResult;
+      if ((hasNonAsciiDigit || hasNonAsciiDigit(value))
+          && hasContradiction(parseNumbers(value), parseNumbers(text), isContradiction)) {
+        return true;
+      }
       if (!mayContradict(value)) {
         return false;
       }
       if (dates == null) {
-        dates = parseText(text);
+        dates = addOtherLanguages(text, parseText(text));
       }
-      return LocalizedDate.contradictsResult(value, text, dates, acceptsOrder, textResult);
+      if (dates.isEmpty()) {
+        List<LocalizedDate> possibleDates = parseUnknownNames(text, value);
+        return !possibleDates.isEmpty()
+            && hasContradiction(
+                selectDatesWithDay(parseText(value)), possibleDates, isContradiction);
+      }
+      return LocalizedDate.contradictsResult(value, text, dates, isContradiction);
+    }
+
+    private static boolean hasNonAsciiDigit(String text) {
+      return text.codePoints().anyMatch(point -> point > '9' && Character.isDigit(point));
     }
 
     private static String getShape(String text) {
@@ -133,14 +214,31 @@ record LocalizedDate(TimeText time, @Nullable BitSet languages) {
       String value,
       String literal,
       List<LocalizedDate> literalDates,
-      IntPredicate acceptsOrder,
-      boolean textResult) {
-    List<LocalizedDate> valueDates = literalDates.isEmpty() ? List.of() : parseText(value);
-    for (LocalizedDate date : addOtherLanguages(value, valueDates)) {
-      for (LocalizedDate literalDate : addOtherLanguages(literal, literalDates)) {
+      IntPredicate isContradiction) {
+    List<LocalizedDate> valueDates = addOtherLanguages(value, parseText(value));
+    if (hasContradiction(valueDates, literalDates, isContradiction)) {
+      return true;
+    }
+    if (valueDates.stream().anyMatch(date -> literalDates.stream().anyMatch(date::hasOtherMonth))) {
+      return false;
+    }
+    // No language explains a differing word, so it may be a month name that the JDK lacks.
+    return hasContradiction(
+            parseUnknownNames(value, literal), selectDatesWithDay(literalDates), isContradiction)
+        || hasContradiction(
+            selectDatesWithDay(valueDates), parseUnknownNames(literal, value), isContradiction);
+  }
+
+  private static boolean hasContradiction(
+      List<LocalizedDate> valueDates,
+      List<LocalizedDate> literalDates,
+      IntPredicate isContradiction) {
+    for (LocalizedDate date : valueDates) {
+      for (LocalizedDate literalDate : literalDates) {
         if (date.sharesLanguage(literalDate)
+            && date.time.date().isEmpty() == literalDate.time.date().isEmpty()
             && date.differsFrom(literalDate)
-            && acceptsOrder.test(date.time.compareTime(literalDate.time)) != textResult) {
+            && isContradiction.test(date.time.compareTime(literalDate.time))) {
           return true;
         }
       }
@@ -155,6 +253,11 @@ record LocalizedDate(TimeText time, @Nullable BitSet languages) {
         : Stream.concat(dates.stream(), parseMonthNames(text).stream()).toList();
   }
 
+  /** Returns whether one language assigns different months to this date and {@code other}. */
+  private boolean hasOtherMonth(LocalizedDate other) {
+    return sharesLanguage(other) && !time.date().regionMatches(4, other.time.date(), 4, 2);
+  }
+
   private boolean sharesLanguage(LocalizedDate other) {
     return languages == null || other.languages == null || languages.intersects(other.languages);
   }
@@ -164,18 +267,17 @@ record LocalizedDate(TimeText time, @Nullable BitSet languages) {
     return time.compareTime(other.time) != 0 || time.suffix().equals(other.time.suffix());
   }
 
-  /** Adds the dates whose month name consists of the tokens from {@code start} to {@code end}. */
-  private static void addDates(
-      String text,
-      List<MatchResult> matches,
-      List<String> tokens,
-      int start,
-      int end,
-      List<LocalizedDate> dates) {
-    var languagesByMonth = MonthNames.findMonths(tokens.subList(start, end));
-    if (languagesByMonth.isEmpty()) {
-      return;
+  /** A match of one of the {@link #LAYOUTS}, and the text after it. */
+  private record Match(Matcher fields, String suffix) {
+    LocalizedDate createDate(int month, @Nullable BitSet languages) {
+      return new LocalizedDate(createTime(fields, month, suffix), languages);
     }
+  }
+
+  /** Finds the layouts whose month consists of the tokens from {@code start} to {@code end}. */
+  private static List<Match> findMatches(
+      String text, List<MatchResult> matches, List<String> tokens, int start, int end) {
+    List<Match> layoutMatches = new ArrayList<>();
     List<String> fields = new ArrayList<>(tokens);
     fields.subList(start, end).clear();
     fields.add(start, "#");
@@ -183,12 +285,10 @@ record LocalizedDate(TimeText time, @Nullable BitSet languages) {
       Matcher date = layout.matcher(String.join(" ", fields) + " ");
       if (date.lookingAt()) {
         int lastIndex = date.group().split(" ", -1).length - 2 + (end - start - 1);
-        String suffix = text.substring(matches.get(lastIndex).end());
-        languagesByMonth.forEach(
-            (month, languages) ->
-                dates.add(new LocalizedDate(createTime(date, month, suffix), languages)));
+        layoutMatches.add(new Match(date, text.substring(matches.get(lastIndex).end())));
       }
     }
+    return layoutMatches;
   }
 
   private static TimeText createTime(Matcher date, int month, String suffix) {

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** The month names of all the JDK's locales, which are loaded at the first lookup. */
 final class MonthNames {
@@ -39,10 +38,16 @@ final class MonthNames {
   static String normalizeToken(MatchResult token) {
     String text = token.group();
     return Character.isDigit(text.codePointAt(0))
-        ? text.codePoints()
-            .mapToObj(digit -> Integer.toString(Character.digit(digit, 10)))
-            .collect(Collectors.joining())
+        ? normalizeDigits(text)
         : text.toLowerCase(Locale.ROOT);
+  }
+
+  /** Replaces the digits of other scripts by ASCII digits. */
+  static String normalizeDigits(String text) {
+    return text.codePoints()
+        .map(point -> Character.isDigit(point) ? '0' + Character.digit(point, 10) : point)
+        .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+        .toString();
   }
 
   /** Uses java.text, since java.time would retain its own copy of every locale's names. */

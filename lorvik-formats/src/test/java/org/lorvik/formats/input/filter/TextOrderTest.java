@@ -107,9 +107,10 @@ class TextOrderTest {
     LocalDateTime value = drawDate(random);
     String filter = "c>='%s'".formatted(literal.format(format).replace("'", "''"));
     String text = value.format(format);
-    // Dzongkha abbreviates a month to its number.
+    // Dzongkha abbreviates December to 12, which leaves two dates with only ASCII numbers.
     Assume.that(
-        text.codePoints().anyMatch(Character::isLetter) || !locale.getLanguage().equals("dz"));
+        !locale.getLanguage().equals("dz")
+            || !(text + literal.format(format)).matches("[\\d\\p{Punct} ]+"));
     try {
       assertThat(parseCondition(filter).acceptsValue(text))
           .as("%s for %s in %s", filter, text, locale)
@@ -173,6 +174,12 @@ class TextOrderTest {
           c>='2026-run10'                | 2026-run9                 | true
           c>='2026-MARKET-10'            | 2026-APRON-9              | false
           c>='2026-100'                  | 2026-99                   | true
+          c>='2026-Jan-15'               | 2027-Xyz-01               | true
+          c>='2026-run-10'               | 2026-test-9               | true
+          c>='10-AB-22'                  | 10-XY-22                  | true
+          c>='Kia 2026'                  | Ford 2026                 | false
+          c>='٢٠٢٦-٠١-١٢'                | ٢٠٢٦-٠٢-٠١                | true
+          c>='2026-༣-15'                 | 2026-༤-01                 | true
           c>='10A'                       | 9A                        | true
           """)
   void comparesSortableTimes(String filter, String value, boolean expected) {
@@ -211,6 +218,19 @@ class TextOrderTest {
           c>='01 AM'                     | 12 AM
           c>='10.30 am'                  | 01.30 pm
           c>='10h30'                     | 9h30
+          c>='2026-༣-15'                 | 2026-༡༠-01
+          c>='2026-༣-15'                 | 2026-12-01
+          c>='2026-12-01'                | 2026-༣-15
+          c>='15-༣-26'                   | 01-༤-26
+          c>='༣ 15, 2026'                | ༤ 1, 2025
+          c>='١٥/٠١/٢٠٢٦'                | ٠١/٠٢/٢٠٢٦
+          c>='２０２６年１月１５日'          | ２０２６年１月５日
+          c>='١٠:٠٠'                     | ٩:٠٥
+          c>='2026-Mai-15'               | 2026-Maerz-20
+          c>='2026-Jan-15'               | 2026-Fevrier-20
+          c>='2026-Dezbr-15'             | 2026-Okt-20
+          c>='2026/05/15'                | 2026/Maerz/01
+          c>='15 de mayo de 2026'        | 10 de septbre de 2026
           """)
   void refusesUnsortableTimes(String filter, String value) {
     assertThatThrownBy(() -> parseCondition(filter).acceptsValue(value))
