@@ -70,6 +70,13 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
 
   private static final String IDENTITY_ATTRIBUTE = "user.lorvik.identity";
 
+  private static final List<String> TRANSIENT_EXCEPTION_NAMES =
+      List.of(
+          "org.apache.hadoop.hdfs.server.namenode.SafeModeException",
+          "org.apache.hadoop.ipc.ObserverRetryOnActiveException",
+          "org.apache.hadoop.ipc.RetriableException",
+          "org.apache.hadoop.ipc.StandbyException");
+
   private final Configuration configuration;
   private final Map<FileSystemKey, DistributedFileSystem> fileSystemsByAuthority = new HashMap<>();
   private final Map<FileSystemKey, FilteredClient> filteredClientsByAuthority = new HashMap<>();
@@ -282,7 +289,8 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
             getFileSystem(location)
                 .setXAttr(toPath(location), IDENTITY_ATTRIBUTE, identity.getBytes(UTF_8));
             return true;
-          } catch (RemoteException | AccessControlException _) {
+          } catch (RemoteException | AccessControlException exception) {
+            rethrowTransientFailure(exception);
             // The NameNode has no extended attributes, or refuses this one.
             return false;
           }
@@ -299,11 +307,20 @@ public final class HdfsStorage extends RemoteStorage implements ReplicatedStorag
               try (var _ = BlockingCall.startRead(location, 0, 0)) {
                 return Optional.ofNullable(
                     getFileSystem(location).getXAttrs(toPath(location)).get(IDENTITY_ATTRIBUTE));
-              } catch (FileNotFoundException | RemoteException | AccessControlException _) {
+              } catch (FileNotFoundException | RemoteException | AccessControlException exception) {
+                rethrowTransientFailure(exception);
                 return Optional.empty();
               }
             });
     return identity.isPresent() ? new String(identity.get(), UTF_8) : super.readIdentity(location);
+  }
+
+  /** Throws {@code failure} if the NameNode may accept a retry of the request. */
+  private static void rethrowTransientFailure(IOException failure) throws IOException {
+    if (failure instanceof RemoteException remote
+        && TRANSIENT_EXCEPTION_NAMES.contains(remote.getClassName())) {
+      throw failure;
+    }
   }
 
   @Override

@@ -15,13 +15,18 @@ import java.nio.file.Path;
 import java.security.PrivilegedExceptionAction;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.server.namenode.AuditLogger;
+import org.apache.hadoop.ipc.RetriableException;
+import org.apache.hadoop.ipc.StandbyException;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.junit.jupiter.api.AfterAll;
@@ -48,6 +53,7 @@ class HdfsStorageTest extends StorageContract {
     Configuration configuration = new HdfsConfiguration();
     // Every pipeline has all three DataNodes, whatever their load.
     configuration.setBoolean("dfs.namenode.redundancy.considerLoad", false);
+    configuration.set("dfs.namenode.audit.loggers", AttributeFault.class.getName());
     cluster = new MiniDFSCluster.Builder(configuration, root.toFile()).numDataNodes(3).build();
     cluster.waitActive();
     storage = routingStorage;
@@ -118,6 +124,55 @@ class HdfsStorageTest extends StorageContract {
         assertThatThrownBy(() -> UserGroupInformation.createRemoteUser("other").doAs(action))
             .hasCauseInstanceOf(AccessDeniedException.class);
       }
+    }
+  }
+
+  @Test
+  void markerReportsOnlyTransientAttributeFailures() throws IOException {
+    try {
+      for (Function<String, IOException> factory :
+          List.<Function<String, IOException>>of(StandbyException::new, RetriableException::new)) {
+        AttributeFault.failureFactory = factory;
+        assertThatThrownBy(() -> storage.writeMarker(file, "identity"))
+            .isExactlyInstanceOf(IOException.class)
+            .hasMessageContaining("injected");
+        assertThatThrownBy(() -> storage.readIdentity(file))
+            .isExactlyInstanceOf(IOException.class)
+            .hasMessageContaining("injected");
+      }
+      // A NameNode with disabled extended attributes throws a plain IOException.
+      AttributeFault.failureFactory = IOException::new;
+      storage.writeMarker(file, "identity");
+      assertThat(storage.readIdentity(file)).contains("inode");
+    } finally {
+      AttributeFault.failureFactory = null;
+    }
+  }
+
+  /** Makes the NameNode answer requests for extended attributes with an exception. */
+  public static final class AttributeFault implements AuditLogger {
+    private static volatile Function<String, IOException> failureFactory;
+
+    @Override
+    public void initialize(Configuration configuration) {}
+
+    @Override
+    public void logAuditEvent(
+        boolean isAllowed,
+        String user,
+        InetAddress address,
+        String command,
+        String source,
+        String target,
+        FileStatus status) {
+      if (failureFactory != null && command.contains("XAttr")) {
+        AttributeFault.<RuntimeException>throwFailure();
+      }
+    }
+
+    @SuppressWarnings("unchecked") // The interface declares no checked exception.
+    private static <T extends Exception> void throwFailure() throws T {
+      throw (T) failureFactory.apply("injected");
     }
   }
 
