@@ -84,10 +84,10 @@ Model testers listed the first table's at `594b93c` as possible losses or wrong 
 |---|---|
 | `**` matches one level | [Reproduced and fixed](bugs/recursive-glob-matches-one-level.md) |
 | A repeated `--param` | [Reproduced and fixed](bugs/repeated-param.md) |
-| Reversed host names in URLs, or as a minority | [Reproduced and fixed](bugs/reversed-host-names-merge.md), down to about 2% of the ids |
+| Reversed host names in URLs, or as a minority | [Reproduced and fixed](bugs/reversed-host-names-merge.md), except for a minority of names that are valid in both orders |
 | The label `NA` among dates | [Reproduced and fixed](bugs/null-labels-merge-into-one-vertex.md) |
 | The label `NA` in a file like a job's output | [The same bytes are a valid output](bugs/null-labels-merge-into-one-vertex.md) |
-| A zeroed last gzip member | [Reproduced and fixed](bugs/zeroed-snappy-file-skipped.md), unless the file ends at a block like a padded one |
+| A zeroed last gzip member | [Reproduced and fixed](bugs/zeroed-snappy-file-skipped.md) |
 | `skip_lines` on a divided file of words | [The same bytes are two files with different titles](bugs/divided-file-loses-declarations.md) |
 | An old graph without a recorded direction has some undirected edges | Its manifest and edges equal those of a directed graph with reciprocal links: the rows `1,2,Undirected` and `2,3,Directed` were stored like `1 2`, `2 1` and `2 3`. Refusing both would refuse almost every old web graph. |
 | A restarted update reads a formerly empty change list | [Reproduced and fixed](bugs/restart-reads-changed-input.md) |

@@ -12,7 +12,6 @@ Models found these by reading the code, or saw them once. The README's known iss
 
 - A job that release 950fe023 accepted has no storage location in its claim or the claim's name, so a copy of its cluster takes the original's claim for its own. When the job ends in the copy, that
   deletes the claim or its staged files, and the original's job fails. Both may also stage and publish in one claim. The claim of a partial output stays. Read in `ClaimOwnership` and `LeaderContext.getOutputClaim`, not run.
-- `--by domain` refuses URLs such as `https://app.acme.intranet/` as reversed host names.
 - A checkpoint that commits between a save and its resumption may discard the save. A replay of summed values loads the indexes of all its segments at once.
 - Every S3 read fails behind a proxy that omits `Content-Length`.
 - The count of a partition's exits resets at a leader change. An exit that takes the whole machine never counts.
@@ -24,10 +23,9 @@ Models found these by reading the code, or saw them once. The README's known iss
 - A worker's heap holds its partitions' aggregates, and placement does not count them.
 - `LocalJob` cannot find a program in a child class loader.
 - A coordinator once exited with `lorvik: interrupted`.
-- A TSV file whose first id starts with `BZh91A` is taken for bzip2.
 - A worker that gains over twice its share keeps its earlier shards' residual histories, which cannot be withdrawn, and may spill them.
 - The JVM's default heap ignores `memory.high`, so it can grow beyond the quarter that the worker's budget assumes.
-- A second upload of the same jar overwrites it on HDFS while workers copy it. `HdfsStorage.writeMarker` ignores transient errors, so a `_SUCCESS` may lack its identity.
+- A second upload of the same jar overwrites it on HDFS while workers copy it.
 
 ## Hangs and leaks
 
