@@ -8,7 +8,7 @@ A model that listed the promises found them. Another compared each with the code
 | 2 | Id order has the bytes of 0.1.0; the changelog changes PageRank's bits and the default partitions | The changelog is right, and has the options for the old bytes. Equal bytes are promised within a release, so `vertex-order.md` no longer claims more. |
 | 3 | A derived graph appears completely or not at all, and a cancelled job's output can be reused; a cancelled publication leaves files | Files remain, without `_SUCCESS` and with the claim, so no job reads them. The code was not changed: storage moves one file at a time, and a publication can be cancelled only while it is stuck, when deletions would usually be stuck too. Both pages now say what holds. |
 | 4 | No superstep waits for a move's checkpoint; a barrier can wait for it | A barrier waits on purpose, for at most what one superstep would gain, and a drain falls back to a held barrier. The code was not changed, since the wait is meant to shorten the job. The changelog names both cases. |
-| 5 | A coordinator's failure computes nothing again, except with `--checkpoint-interval 0` | A bug in the code, which `recovery/leader_change_without_log` shows. The stronger statement stays. |
+| 5 | A coordinator's failure computes nothing again, except with `--checkpoint-interval 0` | A bug in the code, [now fixed](bugs/leader-change-without-log.md). |
 | 6 | 64 rows decide the reading; header detection searches 32 MiB | Both hold: the search confirms a first row of words. `input-and-output.md` names it. |
 | 7 | Ids are integers if half are numbers; one `007` makes them strings | The second is the exception to the first, which now names it. |
 | 8 | A bad weight's error names the line; or its byte offset | It identifies the line in either way (`LineBuffer.describeLineOrOffset`). Every split prepares such a message, so counting lines would take quadratic time. `algorithms.md` names both. |

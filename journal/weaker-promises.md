@@ -4,7 +4,7 @@ A model listed the first 15 cases at `594b93c`, and another the later ones at `4
 
 | Id | Weaker promise | Verdict |
 |---|---|---|
-| W-1 | `--checkpoint-interval 0` and `global-rollback` roll all partitions back | **The user's choice.** Neither is a default. The first turns off the log that a confined recovery needs, and the second asks for the rollback. A [drain](bugs/drain-without-log.md) no longer causes one. |
+| W-1 | `--checkpoint-interval 0` and `global-rollback` roll all partitions back | **The user's choice.** Neither is a default. The first turns off the log that a confined recovery needs, and the second asks for the rollback. A [drain](bugs/drain-without-log.md) or a [leader change](bugs/leader-change-without-log.md) no longer causes one. |
 | W-2 | A damaged checkpoint rolls all partitions back | **Fixed** by [a replica](bugs/damaged-file-rolls-back-healthy.md). If both copies are damaged, the state no longer exists. |
 | W-3 | A damaged log or edge file, or a broken link, evicts a running worker | **Fixed** for [logs](bugs/damaged-file-rolls-back-healthy.md), [edge files](bugs/damaged-edges-evict-forever.md) and [short link faults](bugs/short-reset-evicts-worker.md). For a lasting cut, one side [saves its shards](saved-shards.md). |
 | W-4 | Losses after a move or a recovery from peers roll restored partitions back | **[Fixed](bugs/rollback-after-move.md).** Four or more losses can still restart a running recovery from storage, since its peer checkpoint is gone and the restored shards have no earlier log. Only lost partitions take part. |

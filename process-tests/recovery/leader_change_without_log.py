@@ -1,8 +1,6 @@
 """A leader change must not roll back the partitions of running workers, also without a message log.
 
 Trigger: The leader is killed during a job with checkpoint_interval 0. --control kills nothing.
-
-Cause: EpochDriver restores all shards in a new epoch if the job has no log.
 """
 
 from harness import run_script

@@ -168,6 +168,7 @@ final class Shard implements AutoCloseable {
   void startSuperstep(
       @Nullable SuperstepRecord previous, List<Chunk> chunks, @Nullable Delivery nextDelivery) {
     checkSuperstep(previous == null ? -1 : previous.getSuperstep());
+    sender.passBarrier(completedSuperstep);
     started =
         new StartedSuperstep(context, exchange, sender, partitions, previous, chunks, nextDelivery);
   }

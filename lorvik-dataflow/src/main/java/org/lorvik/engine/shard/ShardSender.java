@@ -10,7 +10,10 @@ import org.lorvik.engine.exchange.ShardExchange;
 import org.lorvik.engine.log.LogSegment;
 import org.lorvik.engine.log.MessageLog;
 
-/** Sends and logs one shard's outboxes, and replays them from its log. */
+/**
+ * Sends and logs one shard's outboxes, and replays them from its log. A job without a message log
+ * keeps only the segments that an interrupted superstep needs, in evictable memory.
+ */
 final class ShardSender implements AutoCloseable {
   private final JobContext context;
   private final ShardExchange exchange;
@@ -85,7 +88,7 @@ final class ShardSender implements AutoCloseable {
     if (pipeline.hasStarted()) {
       finishRequest(pipeline.getRequest(), exchange.finishPipeline(pipeline));
     } else {
-      log.removeSegment(pipeline.getRequest().superstep(), logSink::releaseSegment);
+      log.removeSegment(pipeline.getRequest().superstep(), this::releaseSegment);
     }
   }
 
@@ -96,7 +99,7 @@ final class ShardSender implements AutoCloseable {
     keyframes.recordSnapshot(superstep);
     Delivery relogging = log.hasSegment(superstep) ? keyframes.planRelogging() : null;
     if (relogging != null) {
-      log.removeSegment(superstep, logSink::releaseSegment);
+      log.removeSegment(superstep, this::releaseSegment);
       ExportRequest request = createRequest(superstep, relogging);
       exchange.sendOutboxes(request);
       finishRequest(request, networkBytes);
@@ -110,8 +113,15 @@ final class ShardSender implements AutoCloseable {
     keyframes.recordHandover(superstep, firstNewShardId);
   }
 
+  /** Called once {@code superstep} has a record, and so every shard has completed it. */
+  void passBarrier(int superstep) {
+    if (!context.keepsLog) {
+      releaseLog(superstep);
+    }
+  }
+
   void releaseLog(int checkpointSuperstep) {
-    log.removeSegmentsBelow(checkpointSuperstep, logSink::releaseSegment);
+    log.removeSegmentsBelow(checkpointSuperstep, this::releaseSegment);
   }
 
   @Override
@@ -124,23 +134,30 @@ final class ShardSender implements AutoCloseable {
       exchange.clearExportHistory();
       ownsExportHistory = true;
     }
-    LogSegment segment = !context.keepsLog ? null : log.addSegment(superstep);
     return new ExportRequest(
         partitions,
         superstep,
         keyframes.selectKeyframeTargets(superstep, delivery.targets()),
         keyframes.logsKeyframe(superstep),
         delivery,
-        segment);
+        log.addSegment(superstep));
   }
 
   private void finishRequest(ExportRequest request, long sentBytes) {
     networkBytes = sentBytes;
     keyframes.recordDelivery(request);
     LogSegment segment = request.segment();
-    if (segment != null) {
+    if (segment != null && context.keepsLog) {
       logBytes = segment.getSize();
       logSink.appendSegment(segment);
+    }
+  }
+
+  private void releaseSegment(LogSegment segment) {
+    if (context.keepsLog) {
+      logSink.releaseSegment(segment);
+    } else {
+      segment.releaseSegment();
     }
   }
 }

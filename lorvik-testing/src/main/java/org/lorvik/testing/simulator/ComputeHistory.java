@@ -413,7 +413,8 @@ final class ComputeHistory {
 
   private void observeEpoch(StartEpoch start) {
     boolean mayRollBack =
-        (plan.checkpointInterval() == 0 && (start.getIsRecovery() || shards.isEmpty()))
+        (plan.checkpointInterval() == 0
+                && (shards.isEmpty() || shards.stream().anyMatch(this::isLost)))
             || (start.getDiscardsCheckpoint() && cluster.storage.hasDamagedFileAndReplica())
             || (plan.strategy() == RecoveryStrategy.GLOBAL_ROLLBACK
                 && shards.stream().anyMatch(this::isLost));

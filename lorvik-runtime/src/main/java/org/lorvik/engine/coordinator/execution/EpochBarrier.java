@@ -314,7 +314,7 @@ final class EpochBarrier {
           holdBarrier(progress.getMinSuperstep());
         }
         if (isPaused) {
-          // Only a job without a log drains in this phase, since a new epoch would restart it.
+          // Only a job without a log drains in this phase, since it keeps its epoch.
           checkpoints.passBarrier(progress.getMinSuperstep());
         } else if (writing.isComplete()) {
           job.decideOutcome(JobState.COMPLETED, "", writing.buildManifest());

@@ -248,7 +248,7 @@ final class EpochDriver {
     return jarCopy != JarCopy.NO_FAILURE;
   }
 
-  /** Without a log, the next epoch would restart an intact job from its input. */
+  /** A job without a log keeps an intact epoch, and so its workers. */
   boolean canEndEpoch() {
     return !(machine.getState() instanceof Committing)
         && (CheckpointIntervals.keepsLog(job.getRun()) || !hasConnectedEpoch());
@@ -426,7 +426,8 @@ final class EpochDriver {
     boolean discardsCheckpoint = planning.scope() == Retry.Scope.WITHOUT_LAST_CHECKPOINT;
     boolean restoresAll =
         discardsCheckpoint
-            || !CheckpointIntervals.keepsLog(job.getRun())
+            || (!CheckpointIntervals.keepsLog(job.getRun())
+                && (hasLostShard || shards.stream().anyMatch(memory::isAbandoned)))
             || (hasLostShard
                 && job.getRun().getRecoveryStrategy() == RecoveryStrategy.GLOBAL_ROLLBACK);
     ShardPlanner.Plan plan = factory.createPlanner().planRecovery(restoresAll);

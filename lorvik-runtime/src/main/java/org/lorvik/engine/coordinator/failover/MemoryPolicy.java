@@ -82,7 +82,7 @@ final class MemoryPolicy {
               "an ended job keeps its memory in a blocked call: " + failure.getMessage()));
     }
     if (failure.getUsesReserve() && !CheckpointIntervals.keepsLog(job.getRun())) {
-      // Any new epoch would restart this job.
+      // This job has no preloads to drop, and any release of a shard would restart it.
       return List.of();
     }
     List<ShardAssignment> shards = job.getReplicated().getShardsOf(worker.getIncarnation());
