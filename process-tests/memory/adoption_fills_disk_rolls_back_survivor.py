@@ -1,6 +1,6 @@
 """Partitions that a survivor adopts must not cost it its own, if they nearly fill its disk.
 
-MemoryPolicy requests a checkpoint only at the second shortage, which already blocks a superstep. --control leaves the disk ample.
+The checkpoint that lets it release them has no space for a copy of any partition. --control leaves the disk ample.
 """
 
 from harness import describe_job, enter_namespaces, run_script, wait_until

@@ -2,8 +2,8 @@
 
 Trigger: A weighted R-MAT graph has 3 million edges, and the two workers have 16M. --control gives the workers 512M.
 
-Cause: Louvain concentrates a level in few partitions, whose NativeArray buffers and MessagesByVertex runs are pinned
-together.
+Cause: Louvain concentrates a level in few partitions, each of which pins all of its received rows while it builds that
+level. See journal/bugs/louvain-exceeds-worker.md.
 """
 
 from harness import LOUVAIN, Cluster, describe_job, run_script

@@ -1,11 +1,13 @@
 package org.lorvik.engine.checkpoint;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -22,7 +24,8 @@ import org.lorvik.storage.StorageOutput;
 
 /**
  * A shard's packed state. It is normally a copy, which is uploaded while later supersteps run.
- * Without a copy, each use packs the partitions again, so they must not change meanwhile.
+ * Without a copy, each use streams the partitions again, so they must not change meanwhile. That
+ * needs hardly more memory and spill file than a superstep, so a nearly full worker can be saved.
  */
 public final class ShardSnapshot implements AutoCloseable {
   private static final long MAX_WRITE_BYTES = 4 << 20;
@@ -31,7 +34,7 @@ public final class ShardSnapshot implements AutoCloseable {
   private final int baseSuperstep;
   private final Partition[] partitions;
   private final boolean hasCopy;
-  // Closed unless hasCopy. Their sizes and checksums precede all bytes in the file.
+  // Without parts unless hasCopy. Their sizes and checksums precede all bytes in the file.
   private final PackedState[] states;
 
   /** Packs {@code partitions}, which are consecutive. See {@link PartitionCodec#encodeState}. */
@@ -46,10 +49,11 @@ public final class ShardSnapshot implements AutoCloseable {
       executor.runLoop(
           partitions.length,
           (_, index) -> {
-            states[index] = partitions[index].createCodec().encodeState(baseSuperstep);
-            if (!hasCopy) {
-              states[index].close();
-            }
+            PartitionCodec codec = partitions[index].createCodec();
+            states[index] =
+                hasCopy
+                    ? codec.encodeState(baseSuperstep)
+                    : codec.streamState(baseSuperstep, _ -> {});
           });
     } catch (RuntimeException exception) {
       close();
@@ -133,24 +137,35 @@ public final class ShardSnapshot implements AutoCloseable {
     long writtenBytes = 0;
     for (int index = 0; index < states.length; index++) {
       onProgress.accept(writtenBytes);
-      try (PackedState repeated = hasCopy ? null : repeatEncoding(index)) {
-        for (NativeBuffer part : (repeated == null ? states[index] : repeated).getParts()) {
+      if (hasCopy) {
+        for (NativeBuffer part : states[index].getParts()) {
           writePart(output, part);
         }
+      } else {
+        streamPartition(output, index);
       }
       writtenBytes += states[index].getSize();
     }
     return block.setSize(offset);
   }
 
-  private PackedState repeatEncoding(int index) {
-    PackedState state = partitions[index].createCodec().encodeState(baseSuperstep);
-    if (state.getChecksum() != states[index].getChecksum()) {
-      state.close();
-      throw new IllegalStateException(
-          "partition " + (firstPartition + index) + " has changed during its checkpoint");
+  private void streamPartition(StorageOutput output, int index) throws IOException {
+    Consumer<MemorySegment> sink =
+        bytes -> {
+          try {
+            output.write(bytes);
+          } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+          }
+        };
+    try (PackedState state = partitions[index].createCodec().streamState(baseSuperstep, sink)) {
+      if (state.getChecksum() != states[index].getChecksum()) {
+        throw new IllegalStateException(
+            "partition " + (firstPartition + index) + " has changed during its checkpoint");
+      }
+    } catch (UncheckedIOException exception) {
+      throw exception.getCause();
     }
-    return state;
   }
 
   /** Writes through a copy, so that {@code part} is not pinned while storage is slow. */
@@ -168,7 +183,7 @@ public final class ShardSnapshot implements AutoCloseable {
   @Override
   public void close() {
     for (PackedState state : states) {
-      if (hasCopy && state != null) {
+      if (state != null) {
         state.close();
       }
     }

@@ -27,14 +27,19 @@ public final class PackedState implements AutoCloseable {
 
   /** Takes and unpins the next part. */
   public void addPart(NativeBuffer part) {
-    if (parts.isEmpty()) {
+    parts.add(part);
+    countPart(part);
+    part.sealContent().unpin();
+  }
+
+  /** Adds the next part to the size and the checksum, and leaves it to the caller. */
+  void countPart(NativeBuffer part) {
+    if (size == 0) {
       isDifferential =
           part.getSize() >= Long.BYTES && NativeMemory.getLong(part.getAddress(), 0) != 0;
     }
-    parts.add(part);
     size += part.getSize();
     NativeMemory.updateChecksum(checksum, part.getSegment());
-    part.sealContent().unpin();
   }
 
   public List<NativeBuffer> getParts() {

@@ -2,7 +2,9 @@ package org.lorvik.engine.compute;
 
 import static org.lorvik.engine.memory.NativeMemory.getLong;
 
+import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.function.Consumer;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.ColumnCodec;
 import org.lorvik.engine.memory.NativeBuffer;
@@ -23,6 +25,8 @@ public final class PartitionCodec {
   /** The base superstep that requests a whole state. */
   public static final int NO_BASE = Integer.MIN_VALUE;
 
+  private static final long MAX_STREAMED_PART_BYTES = 64 << 10;
+
   private final Partition partition;
   private final BufferManager bufferManager;
   private final int vertexCount;
@@ -38,6 +42,31 @@ public final class PartitionCodec {
   /** Packs the changes after {@code baseSuperstep} if they are few, or else the whole state. */
   public PackedState encodeState(int baseSuperstep) {
     PackedState state = new PackedState();
+    return encodeParts(
+        baseSuperstep, PackedState.getPartBytes(bufferManager), state, state::addPart);
+  }
+
+  /**
+   * Passes the bytes of {@link #encodeState} to {@code sink} in small parts, and keeps none. The
+   * result has only their size, checksum and kind. {@code sink} runs in the partition's working
+   * set.
+   */
+  public PackedState streamState(int baseSuperstep, Consumer<MemorySegment> sink) {
+    PackedState state = new PackedState();
+    return encodeParts(
+        baseSuperstep,
+        Math.min(MAX_STREAMED_PART_BYTES, PackedState.getPartBytes(bufferManager)),
+        state,
+        part -> {
+          try (part) {
+            state.countPart(part);
+            sink.accept(part.getSegment());
+          }
+        });
+  }
+
+  private PackedState encodeParts(
+      int baseSuperstep, long partBytes, PackedState state, Consumer<NativeBuffer> sink) {
     try (var _ = bufferManager.openWorkingSet();
         NativeBuffer scratch = acquireLongs(partition.getWordCount())) {
       long bitmap = scratch.getAddress();
@@ -46,10 +75,7 @@ public final class PartitionCodec {
       try (NativeBuffer selected = acquireLongs(isDifferential ? valueCount : 0);
           StateOutput output =
               new StateOutput(
-                  partition.getState(),
-                  getMaxEncodedSize(valueCount),
-                  PackedState.getPartBytes(bufferManager),
-                  state::addPart)) {
+                  partition.getState(), getMaxEncodedSize(valueCount), partBytes, sink)) {
         output.writeLong(isDifferential ? 1 : 0);
         if (isDifferential) {
           writeBitmap(bitmap, blockWordCount, output);

@@ -20,15 +20,20 @@ import org.lorvik.api.Direction;
 import org.lorvik.api.LongArray;
 import org.lorvik.api.LongProperty;
 import org.lorvik.engine.channel.registry.ChannelKinds;
+import org.lorvik.engine.checkpoint.CheckpointReader;
+import org.lorvik.engine.checkpoint.ShardSnapshot;
 import org.lorvik.engine.compute.message.KeySpace;
 import org.lorvik.engine.compute.message.MessageList;
 import org.lorvik.engine.exchange.ShardChannel;
 import org.lorvik.engine.graph.StoredGraph;
+import org.lorvik.engine.job.ParallelExecutor;
 import org.lorvik.engine.memory.BufferManager;
 import org.lorvik.engine.memory.NativeBuffer;
 import org.lorvik.engine.memory.NativeMemory;
 import org.lorvik.engine.memory.PropertyCodec;
 import org.lorvik.engine.program.ProgramSchema;
+import org.lorvik.engine.proto.CheckpointManifest;
+import org.lorvik.engine.proto.TakeCheckpoint;
 import org.lorvik.engine.shard.PathGraphs;
 import org.lorvik.storage.InMemoryStorage;
 
@@ -240,6 +245,48 @@ class PartitionCodecTest {
         restored.decodeState(state.getParts());
       }
 
+      try (var _ = bufferManager.openWorkingSet()) {
+        NativeArray array = restored.getArrays().getFirst();
+        array.openArray();
+        assertThat(readLongs(array.address, array.getLength()))
+            .isEqualTo(IntStream.range(0, length).mapToLong(index -> ~index).toArray());
+      }
+    }
+    bufferManager.freeUnusedBuffers();
+  }
+
+  @Example
+  void checkpointWithoutCopyNeedsNoSpillFile() throws IOException {
+    int length = 1 << 19;
+    var _ = schema.addPartitionArray("array", LongArray.class);
+    bufferManager.setEvictsEagerly(false);
+    bufferManager.setLimitBytes(10L * length);
+    InMemoryStorage storage = new InMemoryStorage();
+    TakeCheckpoint request = TakeCheckpoint.newBuilder().setDirectory("mem:/checkpoint").build();
+    try (PartitionTopology topology = new PartitionTopology(graph, 0, List.of());
+        Partition saved = new Partition(topology, schema, List.of(), bufferManager);
+        Partition restored = new Partition(topology, schema, List.of(), bufferManager)) {
+      try (var _ = bufferManager.openWorkingSet()) {
+        NativeArray array = saved.getArrays().getFirst();
+        array.openArray();
+        array.setLength(length);
+        IntStream.range(0, length).forEach(index -> ((LongArray) array).setLong(index, ~index));
+        array.sealArray();
+      }
+
+      CheckpointManifest.Builder manifest =
+          CheckpointManifest.newBuilder().setDirectory(request.getDirectory());
+      try (ShardSnapshot snapshot =
+          new ShardSnapshot(
+              new Partition[] {saved},
+              PartitionCodec.NO_BASE,
+              /* hasCopy= */ false,
+              ParallelExecutor.create(1))) {
+        manifest.addAllBlocks(ShardSnapshot.writeFile(List.of(snapshot), storage, request));
+      }
+
+      assertThat(bufferManager.getStatistics().writtenBytes()).isZero();
+      new CheckpointReader(storage, manifest.build()).restorePartition(restored);
       try (var _ = bufferManager.openWorkingSet()) {
         NativeArray array = restored.getArrays().getFirst();
         array.openArray();
