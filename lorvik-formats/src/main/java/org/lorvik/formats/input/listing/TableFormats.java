@@ -84,6 +84,9 @@ final class TableFormats {
    * whether there is one.
    */
   boolean readLogs(List<ListedFile> files) throws IOException {
+    // A directory may have gained its log since an earlier listing.
+    deltaTablesByDirectory.values().removeIf(Optional::isEmpty);
+    sinksByDirectory.values().removeIf(Optional::isEmpty);
     for (ListedFile file : files) {
       Optional<Table> table = findTable(getParent(locateInTable(file)));
       if (table.isPresent() && !logsByTable.containsKey(table.get())) {

@@ -283,6 +283,31 @@ class InputListerTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void followsLogThatAppearsBetweenListings(boolean isDeltaLake) throws IOException {
+    String commitPath = "_delta_log/%020d.json".formatted(0);
+    String commit = "{\"add\":{\"path\":\"committed\"}}";
+    writeText("in/a/committed", "1 2\n");
+    writeText("in/a/" + commitPath, commit);
+    writeText("in/b/committed", "2 3\n");
+    writeText("in/b/uncommitted", "3 4\n");
+    Storage files = storage;
+    storage =
+        createProxy(
+            (_, method, arguments) -> {
+              if (method.getName().equals("readFile")
+                  && arguments[0].toString().endsWith("in/a/" + commitPath)) {
+                writeText(
+                    "in/b/" + (isDeltaLake ? commitPath : "_spark_metadata/0"),
+                    isDeltaLake ? commit : "v1\n{\"path\":\"/b/committed\",\"size\":4}");
+              }
+              return method.invoke(files, arguments);
+            });
+
+    assertThat(readEdges("in", "")).containsExactly("1>2", "2>3");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"", "3 4\n"})
   void refusesOpenFileUnlessFiltered(String content) throws IOException {
     writeText("in/day=1/a", "1 2\n");
