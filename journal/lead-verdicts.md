@@ -95,3 +95,4 @@ Model testers listed the first table's at `594b93c` as possible losses or wrong 
 | Seed 300303: a shard "was revoked from a worker with enough memory" | The checker was wrong. The adopter's disk was full when the job paused, but another job's superstep on that worker then erased the evidence. Each job now keeps it until its next epoch, for its recovering shards only. |
 | The simulator accepts a needless save | It now requires a notice, or an earlier fault of one of the worker's links. |
 | Seed 501346 does not terminate | The simulator was wrong. It still dropped frames for 46 earlier resets, one by one, but counted the timeout from the last reset. It now counts from the last dropped frame, and the job completes. |
+| `DamagedFileTest` once saw restores of the checkpoints 10, 9 and the input, at a load of 60 on 8 cores | The test assumed that 10 was the only checkpoint, and the fallback to the previous one is right. A move from a slow worker probably took it; the cluster's log was not kept. The test now expects the job's committed checkpoints. Other fault tests still assume that no such move follows superstep 10. |

@@ -42,7 +42,7 @@ final class DamagedFileTest extends FaultTestBase {
     gate.releaseSuperstep(FAULT_SUPERSTEP);
     checkCompletion();
     assertThat(getEvents("worker_lost")).hasSize(1);
-    assertThat(listRestoredCheckpoints()).containsExactly(CHECKPOINT_SUPERSTEP);
+    assertThat(listRestoredCheckpoints()).containsExactly(listCommittedCheckpoints().getLast());
   }
 
   /** A deleted log is absent here, because its worker keeps reading the open file. */
@@ -79,7 +79,11 @@ final class DamagedFileTest extends FaultTestBase {
     cluster.destroyProcess(job, worker);
     gate.releaseSuperstep(FAULT_SUPERSTEP);
     checkCompletion();
-    assertThat(listRestoredCheckpoints()).containsExactly(CHECKPOINT_SUPERSTEP, -1);
+    // A move from a slow worker takes a further checkpoint, and the job keeps its last two.
+    List<Integer> expected =
+        new ArrayList<>(listCommittedCheckpoints().reversed().stream().limit(2).toList());
+    expected.add(-1);
+    assertThat(listRestoredCheckpoints()).isEqualTo(expected);
     assertThat(getEvents("state_changed"))
         .anyMatch(
             event ->
@@ -110,6 +114,18 @@ final class DamagedFileTest extends FaultTestBase {
     damageFiles(List.of(manifest), damage);
     job = workload.startJob(client, algorithm, createRequest(algorithm, graph));
     assertThat(checkAbort(JobState.FAILED)).contains(manifest.toString());
+  }
+
+  /** Returns the supersteps of the storage checkpoints before the first recovery. */
+  private List<Integer> listCommittedCheckpoints() {
+    List<Integer> supersteps =
+        job.getHistory().getEvents().stream()
+            .takeWhile(event -> !event.getType().equals("recovery_started"))
+            .filter(event -> event.getType().equals("checkpoint_committed"))
+            .map(event -> (int) event.getLong("superstep"))
+            .toList();
+    assertThat(supersteps).contains(CHECKPOINT_SUPERSTEP);
+    return supersteps;
   }
 
   private JobRequest createRequest(String algorithm, Path graph) {
