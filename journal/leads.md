@@ -46,3 +46,4 @@ Models found these by reading the code, or saw them once. The README's known iss
 - The eviction of a worker that is cut off from storage took 74 to 205 s.
 - A backslash in an output's name pauses its publication on SeaweedFS.
 - A duplicate worker id during a brief firewall refusal may evict the healthy worker at once.
+- An [isolated owner](bugs/isolated-owner-blocks-queue.md) still gets two healthy workers blocked for each free slot of its job.

@@ -62,6 +62,8 @@ public final class JobDriver {
   private final Set<Long> attemptedDrains = new HashSet<>();
   // Those for which it asks for the workers while it is inactive.
   private List<Long> requestedDrains = List.of();
+  // The job's owners when it last released a worker.
+  private Set<Long> ownersAtRelease = Set.of();
   // Whether an earlier leader may have left hung attempts, which this one does not know.
   private boolean mayHaveInheritedAttempts;
   private @Nullable JobMaster master;
@@ -430,6 +432,23 @@ public final class JobDriver {
   /** Returns whether the job can release workers without shards, at the cost of running tasks. */
   public boolean canReleaseBlockedWorkers() {
     return !job.isOutcomeProposed() && (epochs == null || epochs.canEndEpoch());
+  }
+
+  /**
+   * Returns whether the job should exchange its blocked workers. One that can run does so once for
+   * each set of owners, since an owner with a link fault would get every replacement blocked.
+   */
+  public boolean shouldExchangeBlockedWorkers(WaitCause cause) {
+    return canReleaseBlockedWorkers()
+        && (cause != WaitCause.NONE
+            || ownersAtRelease.isEmpty()
+            || !ownersAtRelease.equals(job.getReplicated().getOwners()));
+  }
+
+  /** Called before the job loses workers without shards, and stays active. */
+  public void releaseWorkers() {
+    ownersAtRelease = Set.copyOf(job.getReplicated().getOwners());
+    yieldWorkers();
   }
 
   /** Returns whether another job can use the workers without any loss of this one's results. */

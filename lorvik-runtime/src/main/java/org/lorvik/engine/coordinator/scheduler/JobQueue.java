@@ -108,7 +108,7 @@ final class JobQueue {
         driver.needsWorkersForCheckpoint(),
         cause,
         driver.findUnfitWorkers(cause),
-        driver.canReleaseBlockedWorkers(),
+        driver.shouldExchangeBlockedWorkers(cause),
         driver.allowsBackfill(),
         driver.hasYieldBackoffEnded(),
         driver.findDiskFailureMillis());

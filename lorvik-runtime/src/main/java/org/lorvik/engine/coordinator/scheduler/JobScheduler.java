@@ -196,7 +196,7 @@ public final class JobScheduler {
       if (!canRelease) {
         return;
       }
-      driver.yieldWorkers();
+      driver.releaseWorkers();
     }
     proposeAllocation(workersByJob, grant.victims(), grant, entries);
   }
