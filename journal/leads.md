@@ -10,8 +10,6 @@ Models found these by reading the code, or saw them once. The README's known iss
 
 ## Failed jobs and dead processes
 
-- A job that release 950fe023 accepted has no storage location in its claim or the claim's name, so a copy of its cluster takes the original's claim for its own. When the job ends in the copy, that
-  deletes the claim or its staged files, and the original's job fails. Both may also stage and publish in one claim. The claim of a partial output stays. Read in `ClaimOwnership` and `LeaderContext.getOutputClaim`, not run.
 - `--by domain` refuses URLs such as `https://app.acme.intranet/` as reversed host names.
 - A checkpoint that commits between a save and its resumption may discard the save. A replay of summed values loads the indexes of all its segments at once.
 - Every S3 read fails behind a proxy that omits `Content-Length`.
