@@ -12,8 +12,10 @@ Models found these by reading the code, or saw them once. The README's known iss
 
 - A job that release 950fe023 accepted has no storage location in its claim or the claim's name, so a copy of its cluster takes the original's claim for its own. When the job ends in the copy, that
   deletes the claim or its staged files, and the original's job fails. Both may also stage and publish in one claim. The claim of a partial output stays. Read in `ClaimOwnership` and `LeaderContext.getOutputClaim`, not run.
-- `--by domain` refuses URLs such as `https://app.acme.intranet/` as reversed host names.
 - A checkpoint that commits between a save and its resumption may discard the save. A replay of summed values loads the indexes of all its segments at once.
+- Seen once each: a glob such as `lake/*/*.csv` fails on a Spark sink whose files have all expired, or a Delta Lake log that returns 403, although it selects none of their files;
+  and while HDFS is in safe mode, `JobAdmission` refuses a job for the claim of a cancelled one.
+- An adopter that dies before it has loaded a save discards it, although it is intact.
 - Every S3 read fails behind a proxy that omits `Content-Length`.
 - The count of a partition's exits resets at a leader change. An exit that takes the whole machine never counts.
 - The spill file's peak varies by up to a quarter between runs, so a job near its budget fails only sometimes. A cancelled job's spill file may use up the next job's budget.
