@@ -175,9 +175,8 @@ final class EpochDriver {
 
   /** Returns whether a checkpoint or a save can add the owners' supersteps to storage. */
   private boolean canSaveWork() {
-    return (job.getReplicated().getCheckpointSuperstep() < records.getLastStartedSuperstep()
-            && !hasUnownedShard())
-        || !listOwnersWithoutBarrier().isEmpty();
+    return job.getReplicated().getCheckpointSuperstep() < records.getLastStartedSuperstep()
+        && (!hasUnownedShard() || !listOwnersWithoutBarrier().isEmpty());
   }
 
   private boolean hasUnownedShard() {
