@@ -196,6 +196,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [The cost of the bug fixes since 594b93c](correctness-cost.md)
 - [What the fixes since `950fe023` cost on one machine](cost-of-fixes.md)
+- [What faults cost at `5a6f53c0`](fault-costs.md)
 - [Earlier benchmarks](earlier-benchmarks.md)
 - [Crashes and peers on separate machines, up to release 0.1.0](earlier-scaling.md)
 - [Scaling of the earlier releases](scaling-of-earlier-releases.md)

@@ -422,3 +422,51 @@ The same inputs in another series, on a busier host. `f499f66` refuses the ids o
 | `weighted.sssp` | 33.8, 36.5, 37.5 | 12.3, 12.7, 10.9 | **2.96** |
 | `prefixed.bfs` | 28.5, 27.0, 27.2 | 6.2, 7.4, 6.7 | **4.09** |
 | `prefixed.wcc` | 26.6, 26.1, 20.9 | 10.9, 10.8, 9.2 | **2.42** |
+
+## Fault tolerance of `192e909d` and `a811fbef`
+
+The overhead and the crashes ran on machine A.
+
+### Overhead
+
+The time of PageRank's supersteps at commit `192e909d` on a warm cluster, without logs and checkpoints and with the defaults, for 100M edges. The versions alternate, and other jobs run on the remaining cores.
+
+    bin/lorvik import --input scoreboard/hashed-e100000000-s2801 --output graph
+    taskset -c 0-7 bin/lorvik-benchmark goodput --directory short --runs 3 \
+      --jobs warmup,warmup,unlogged,default,default,unlogged,unlogged,default -- pagerank --input graph --iterations 40
+
+| 40 iterations, 4 workers on 8 cores; the mean of each run's three jobs | Without logs | Defaults | Overhead |
+|---|---|---|---|
+| `83b555b` | 2.02, 1.98, 1.86 | 2.56, 2.43, 2.44 | 26%, 23%, 31% |
+| `192e909d` | 1.69, 1.48, 1.52 | 1.83, 1.79, 1.71 | 8%, 21%, 13% |
+
+### Crashes
+
+Commit `a811fbef`, with 16 workers on 16 cores and a crawl of 100M edges with prefixed ids and seed 2705. A random worker is killed every 3 or 5 s, and a new one starts 1 s later.
+Each version ran on six clusters, alternately. Every faulted job wrote the bytes of a failure-free one. [The benchmark command](../docs/benchmark-command.md#metrics) defines a stall.
+
+    taskset -c 0-15 bin/lorvik-benchmark goodput --directory crashes --runs 3 --workers 16 --replacement-delay-ms 1000 --loss-interval-ms 3000 \
+      --jobs warmup,unlogged,default,faulted,faulted,faulted -- pagerank --input graph --iterations 300
+
+| Median, and range | `83b555b` | `a811fbef` |
+|---|---|---|
+| 300 supersteps without logs | 11.7 (10.7 to 13.0) | 7.8 (7.3 to 8.8) |
+| With default options | 12.4 (11.2 to 12.8) | 8.0 (7.4 to 9.5) |
+| Overhead | 3% (-2 to 5%) | 4% (-3 to 9%) |
+| Stall of a crash, ms; 45 and 35 crashes | 448 (129 to 959) | 343 (146 to 908) |
+| The same in normal supersteps | 11.6 (3.2 to 24.1) | 13.1 (4.7 to 36.7) |
+
+A killed process is detected sooner than a lost machine, and on one machine the network is memory. [Scaling](../docs/scaling.md) has the stalls on separate machines.
+
+### Fault scenarios of earlier commits
+
+These ran on an overloaded machine with 32 Intel Xeon cores, once each unless several figures are listed. Its load lengthens the start of a process. The promises held in every run.
+
+| Arguments | Supersteps lost | Result | Target |
+|---|---|---|---|
+| `restart workers=6 superstep_ms=1000 checkpoint_interval=12 fault_superstep=10 stagger_seconds=3` | 27.2, 38.2, 30.7 | All six workers end with a share | 27 lost: **missed** |
+| `restart workers=6 superstep_ms=2000 checkpoint_interval=12 fault_superstep=10 signal_name=SIGTERM` | 7.6 | Nothing is redone | Met |
+| `rolling_restart workers=4 superstep_ms=20000 iterations=9 fault_superstep=2 restarts_coordinators=false` | 1.6 | All four end with a share | Met |
+| `spot_notice superstep_ms=13000 iterations=10 fault_superstep=2` | 0.8 | Nothing is redone | Met |
+| `slow_worker workers=12 period_seconds=0.5 iterations=40 fault_superstep=15` | 6.1, 12.5 | Relieved after 2 and 3 supersteps | Within 6: met |
+| `import_faults storage=s3 workers=5 coordinators=3 memory=512M` | | A loss repeats 4 tasks, three losses 5, and a leader change none | No restart: met |

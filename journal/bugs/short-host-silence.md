@@ -21,7 +21,7 @@ A reset connection with refusals for 0.7 s had the same flaw.
 | From the cut to `worker_lost` | 0.7, 0.6, 0.6 | 2.5, 2.5, 2.5 |
 | The job's stall | 0.64, 0.32, 0.32 | 1.97, 2.18, 2.11 |
 
-After another host's silence of 1.9 s, the eviction took 3.5 to 3.8 s.
+After another host's silence of 1.9 s, the eviction took 3.5 to 3.8 s. With PageRank on 16 workers, [the median stall](../fault-costs.md) rose from 1.5 to 3.6 s.
 
 **Tests.** `recovery/short_host_silence`, and `DeadHostTest`. The simulator's `EvictionChecker` now refuses an eviction for silence unless the worker was paused or cut off for 2 s.
 Tests that required an eviction within 1.2 s require it within 3 s. Those that showed another rule with an outage of 1 to 2 s have outages of 3 s or more, so that they still depend on that rule.
