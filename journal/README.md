@@ -191,6 +191,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Saving shards without a barrier](saved-shards.md)
 - [Twelve contradictions between the documents](contradictions.md)
 - [Running every test after many fixes at once](whole-suite.md)
+- [Final checks of the bug round](final-checks.md)
 
 ## Measurements and history
 

@@ -16,6 +16,7 @@ Models found these by reading the code, or saw them once. The README's known iss
 - Seen once each: a glob such as `lake/*/*.csv` fails on a Spark sink whose files have all expired, or a Delta Lake log that returns 403, although it selects none of their files;
   and while HDFS is in safe mode, `JobAdmission` refuses a job for the claim of a cancelled one.
 - An adopter that dies before it has loaded a save discards it, although it is intact.
+- Ambiguous but valid input is refused: one host such as `net.acme.home` with `--by domain`, and the code `2026-MAR-12` under the filter `c>='2026-GER-10'`.
 - Every S3 read fails behind a proxy that omits `Content-Length`.
 - The count of a partition's exits resets at a leader change. An exit that takes the whole machine never counts.
 - The spill file's peak varies by up to a quarter between runs, so a job near its budget fails only sometimes. A cancelled job's spill file may use up the next job's budget.
